@@ -18,7 +18,7 @@ It now reads every place that it knows of: the backup's, and any that the archiv
 |---|---|
 | Another place has entries that this one lacks, or the archive has moved to a place that cannot be read | It refuses, unless given `--accept-older-copy` |
 | A cluster runs on another place | It refuses, since it could not stop that |
-| The backup's place [answers, and stays empty](restore-passes-an-absent-original.md) | It goes on with a note, since that is what a finished move looks like |
+| The backup's place [cannot be read, or has no record](restore-passes-an-absent-original.md) | It refuses, unless given `--accept-older-copy` |
 | The backup names no archive | It needs `--accept-loss` |
 
 After a restore, the other copies name the new owner and the place in use. So the old machines cannot start on one of those either.
@@ -26,7 +26,7 @@ After a restore, the other copies name the new owner and the place in use. So th
 ## What cannot be fixed
 
 If the real archive is lost, or nothing names it, an old copy has the very bytes that the archive once had. No program can tell from them that it went on.
-Asking for consent at every `--archive` was considered. It would break the usual restore after a move, and an option that is always needed tells nobody anything.
+Asking for consent at every `--archive` was considered. But an option that is always needed tells nobody anything.
 
 ## Cost
 

@@ -9,6 +9,9 @@
 **Fix.** A place that fails or does not answer needs `--accept-older-copy`. Every place is looked at again after the 25 s of the roll call.
 At first only an absent one was. An independent test then started the old nodes between the two roll calls, and lost a revocation.
 
-**What remains.** A folder that is unmounted for all that time looks just like one that has moved, which 0.5.0's manual says to restore with `--archive` alone. That still goes on with a note.
+**A wrong guess.** A folder that stayed unmounted still passed with a note, since it looks just like one that has moved. But the old cluster was then neither heard nor stopped.
+Now every place that cannot be read needs that consent. So does one that was made anew and has no record, in `set-archive` too.
 
-**Test.** `a_copy_is_not_restored_while_the_archive_is_only_away` and `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call`.
+**Cost.** A backup from before a move needs `--accept-older-copy` once the old place is deleted.
+
+**Test.** `an_archive_that_was_made_anew_does_not_vouch_for_a_copy`, `a_copy_is_not_restored_while_the_archive_is_only_away` and `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call`.

@@ -4,11 +4,15 @@ use anyhow::{Result, bail, ensure};
 use archive::{Archive, Error, Key, Location};
 use consensus::Record;
 use futures::TryFutureExt;
+use std::collections::HashSet;
 
 const WAY_ON: &str = "If it is lost or damaged, --accept-older-copy gives up its later changes, revocations included";
 
 const UNHEARD: &str = "So the cluster may still be running there. Try again once that place takes writes. If it never will, \
     stop every node, and give --accept-older-copy";
+
+const UNSEEN: &str = "The cluster may also still be running there. Mount that place, or wait for it. If it is gone for good, as \
+    after a move, stop every node and give --accept-older-copy, which gives up any later changes, revocations included";
 
 /// What the operator lets a new place lack.
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -50,21 +54,9 @@ pub async fn arrive(
         }
     }
     new.establish().await?;
-    let copies = other_copies(new, key, earlier.clone(), accepts_older).await?;
-    for copy in &copies {
-        ensure!(
-            !Record::is_taken_from(copy, cluster).await?,
-            "another cluster has been restored from {}, and has replaced this one. Name that cluster's folder with --dir",
-            copy.location()
-        );
-    }
+    let copies = Copies::of(new, key, earlier, accepts_older).unused(Some(cluster)).await?;
     if is_empty {
         Record::reserve(new, cluster).await?;
-    }
-    if !copies.is_empty() {
-        check_unused(&copies, accepts_older).await?;
-        // A cluster that was stopped just now may have recorded more.
-        other_copies(new, key, earlier, accepts_older).await?;
     }
     for copy in &copies {
         copy.note_move(new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
@@ -75,79 +67,97 @@ pub async fn arrive(
     Ok(new.note_arrival().await?)
 }
 
-/// Refuses to leave `copies` behind while a cluster runs on one. What it went on to acknowledge would be only there.
-pub async fn check_unused(copies: &[Archive], accepts_older: bool) -> Result<()> {
-    for copy in copies {
-        match copy.call_roll().await {
-            Ok(Some(node)) => bail!(
-                "the old cluster is alive: {node} is running on {}. Stop every node, and then copy the archive again",
-                copy.location()
-            ),
-            // The cluster may be able to write where this machine cannot.
-            Err(error) if !accepts_older => bail!("{error}. {UNHEARD}"),
-            _ => {}
-        }
-    }
-    Ok(())
-}
-
 async fn has_record(archive: &Archive) -> archive::Result<bool> {
     Ok(archive.is_established().await? && Record::length(archive).await? > 0)
 }
 
-/// The copies that can be read, of the one that a backup or a configuration has `named` and those that a move has led to.
-///
-/// It refuses `here` if another may have later changes, unless the operator `accepts_older`.
-pub async fn other_copies(
-    here: &Archive,
-    key: &Key,
+/// The copies beside `here`: the one that a backup or a configuration has `named`, and those that a move has led to.
+pub struct Copies<'a> {
+    here: &'a Archive,
+    key: &'a Key,
     named: Option<Location>,
     accepts_older: bool,
-) -> Result<Vec<Archive>> {
-    let moved_to = async |archive: &Archive| match archive.moved_to().await {
-        Err(Error::Damaged { .. }) if accepts_older => Ok(None),
-        Err(Error::Damaged { .. }) => bail!(
-            "{} is an old copy of the archive, and its note of the new place is damaged. Name that place with --archive. \
-             {WAY_ON}",
-            archive.location()
-        ),
-        place => Ok(place?),
-    };
-    let mut pending = Vec::from_iter(named.map(|place| (place, false)));
-    pending.extend(moved_to(here).await?.map(|place| (place, true)));
-    let (mut seen, mut copies) = (vec![here.location().to_owned()], Vec::new());
-    while let Some((place, is_later)) = pending.pop() {
-        if seen.contains(&place.to_string()) {
-            continue;
-        }
-        seen.push(place.to_string());
-        let is_ahead = match Archive::open(&place, key.clone()) {
-            Ok(other) if Record::length(&other).await.is_ok() => {
-                if here.is_same_as(&other).await? {
-                    continue;
-                }
-                pending.extend(moved_to(&other).await?.map(|place| (place, is_later)));
-                // A later place that has lost its past may have lost more.
-                let is_ahead = Record::lacks_part_of(here, &other).await?
-                    || (is_later && Record::lacks_part_of(&other, here).await?);
-                copies.push(other);
-                is_ahead
-            }
-            // Only a place that answers can show that the archive has left it.
-            Ok(other) if !accepts_older && let Err(error) = other.is_established().await => {
-                bail!("{error}, and may have later changes than {}. {WAY_ON}", here.location())
-            }
-            _ => {
-                eprintln!("note: {place} cannot be read. If it had later changes, {} lacks them", here.location());
-                is_later
-            }
-        };
-        ensure!(
-            !is_ahead || accepts_older,
-            "{} is an old copy of the archive {place}. Name that with --archive, or copy it again while no node runs. \
-             {WAY_ON}",
-            here.location()
-        );
+    /// The places that have had their roll call.
+    called: HashSet<String>,
+}
+
+impl<'a> Copies<'a> {
+    pub fn of(here: &'a Archive, key: &'a Key, named: Option<Location>, accepts_older: bool) -> Self {
+        Self { here, key, named, accepts_older, called: HashSet::new() }
     }
-    Ok(copies)
+
+    /// As [`Self::compare`], and refuses to leave a copy behind while a cluster runs on it. What that went on to acknowledge
+    /// would be only there. A cluster that moves must be the `owner` of each.
+    pub async fn unused(&mut self, owner: Option<&str>) -> Result<Vec<Archive>> {
+        // During a roll call, a cluster that was stopped just now may record more, and a place may come back.
+        loop {
+            let copies = self.compare().await?;
+            for (copy, cluster) in copies.iter().filter_map(|copy| Some((copy, owner?))) {
+                ensure!(
+                    !Record::is_taken_from(copy, cluster).await?,
+                    "another cluster has been restored from {}, and has replaced this one. Name that cluster's folder with --dir",
+                    copy.location()
+                );
+            }
+            let Some(copy) = copies.iter().find(|copy| self.called.insert(copy.location().into())) else {
+                return Ok(copies);
+            };
+            match copy.call_roll().await {
+                Ok(Some(node)) => bail!(
+                    "the old cluster is alive: {node} is running on {}. Stop every node, and then copy the archive again",
+                    copy.location()
+                ),
+                // The cluster may be able to write where this machine cannot.
+                Err(error) if !self.accepts_older => bail!("{error}. {UNHEARD}"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Those that can be read. It refuses `here` if another may have later changes, unless the operator accepts that.
+    pub async fn compare(&self) -> Result<Vec<Archive>> {
+        let Self { here, key, accepts_older, .. } = *self;
+        let moved_to = async |archive: &Archive| match archive.moved_to().await {
+            Err(Error::Damaged { .. }) if accepts_older => Ok(None),
+            Err(Error::Damaged { .. }) => bail!(
+                "{} is an old copy of the archive, and its note of the new place is damaged. Name that place with --archive. \
+                 {WAY_ON}",
+                archive.location()
+            ),
+            place => Ok(place?),
+        };
+        let mut pending = Vec::from_iter(self.named.clone().map(|place| (place, false)));
+        pending.extend(moved_to(here).await?.map(|place| (place, true)));
+        let (mut seen, mut copies) = (HashSet::from([here.location().to_owned()]), Vec::new());
+        while let Some((place, is_later)) = pending.pop() {
+            if !seen.insert(place.to_string()) {
+                continue;
+            }
+            let opened = async { Archive::open(&place, key.clone()) };
+            let (is_ahead, doubt) = match opened.and_then(async |it| Ok((Record::length(&it).await?, it))).await {
+                Ok((_, other)) if here.is_same_as(&other).await? => continue,
+                Ok((length, other)) => {
+                    pending.extend(moved_to(&other).await?.map(|place| (place, is_later)));
+                    // A place that has lost its past may have lost more.
+                    let has_lost = (is_later || length == 0) && Record::lacks_part_of(&other, here).await?;
+                    let is_ahead = Record::lacks_part_of(here, &other).await?;
+                    copies.push(other);
+                    (is_ahead, has_lost.then(|| format!("the archive {place} has lost its record")))
+                }
+                // A folder that is not mounted looks just like one that was deleted after a move.
+                Err(error) => (false, Some(error.to_string())),
+            };
+            ensure!(
+                accepts_older || !(is_ahead || (is_later && doubt.is_some())),
+                "{} is an old copy of the archive {place}. Name that with --archive, or copy it again while no node runs. \
+                 {WAY_ON}",
+                here.location()
+            );
+            if let Some(doubt) = doubt {
+                ensure!(accepts_older, "{doubt}. So {place} may have later changes than {}. {UNSEEN}", here.location());
+                eprintln!("note: {doubt}. If {place} had later changes, {} lacks them", here.location());
+            }
+        }
+        Ok(copies)
+    }
 }

@@ -47,13 +47,6 @@ impl Predecessor {
         Some(&self.backup.as_ref()?.archive.as_ref()?.location)
     }
 
-    /// Whether that place has no record, so that nothing shows whether the archive was moved or only copied earlier.
-    pub async fn has_left_its_place(&self) -> bool {
-        let Some(place) = self.named_place() else { return false };
-        let length = async { Record::length(&Archive::open(place, self.keys.archive.clone())?).await };
-        !matches!(length.await, Ok(1..))
-    }
-
     /// With any dispute that only the backup has.
     pub async fn record(&self) -> Result<Record> {
         self.checked_record().await.context(match self.backup {

@@ -3,9 +3,10 @@
 use super::archiving::{self, Choice};
 use super::founding::{Admin, Founding, Keys, found};
 use super::missing_blocks::{self, Damage};
+use super::moving::Copies;
 use super::predecessor::{Predecessor, UNFOUNDED};
 use super::wrapping::WrappingKey;
-use super::{Backup, ClusterFile, Layout, chain_key, moving};
+use super::{Backup, ClusterFile, Layout, chain_key};
 use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Location};
 use consensus::Record;
@@ -60,7 +61,7 @@ pub struct Restore {
     /// Restores the backup alone, when its archive is lost or it names none. Later changes and the query log are given up
     #[arg(long, conflicts_with_all = ["wrapping_key", "take_over", "rehearse"])]
     accept_loss: bool,
-    /// Even if the archive is an old copy. The changes that only a later one has are given up
+    /// Even if the archive is an old copy, or the place that the backup names is gone. The changes that only a later one has are given up
     #[arg(long, conflicts_with = "accept_loss")]
     accept_older_copy: bool,
     /// Even if only the old cluster's disks have some certified blocks, or parts of the query log. The blocks are then fetched from the chain, and those parts are lost
@@ -111,7 +112,7 @@ impl Restore {
             "a rehearsal cannot be rehearsed: name the real archive"
         );
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
-        moving::other_copies(&old.archive, &old.keys.archive, None, self.accept_older_copy).await?;
+        Copies::of(&old.archive, &old.keys.archive, None, self.accept_older_copy).compare().await?;
         self.check_record(old, &record).await?;
         let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
@@ -120,15 +121,22 @@ impl Restore {
             (copy.genesis.chain, copy.genesis.chain_kind),
         )?;
         let (archive, keys) = founding.new_archive().await?;
-        old.archive.lend_packs(&archive).await?;
-        store::reserve_packs(&old.archive, &name, &record.state).await?;
-        query_log::restore(&archive, None).await?;
-        let admin = Admin::add(&mut copy, ADMIN, &keys.wrapping)?;
-        let is_ours = record.for_rehearsal().take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
-        ensure!(is_ours, "another rehearsal has just begun in {place}");
-        let cluster = founding.write(copy, admin, &keys)?;
+        // This comes first, since a run that is killed leaves its packs reserved.
         println!("The rehearsal's own archive is {place}. Delete it when you are done.");
-        Ok(cluster)
+        let cluster = async {
+            old.archive.lend_packs(&archive).await?;
+            store::reserve_packs(&old.archive, &name, &record.state).await?;
+            query_log::restore(&archive, None).await?;
+            let admin = Admin::add(&mut copy, ADMIN, &keys.wrapping)?;
+            let is_ours = record.for_rehearsal().take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
+            ensure!(is_ours, "another rehearsal has just begun in {place}");
+            founding.write(copy, admin, &keys)
+        };
+        let cluster = cluster.await;
+        if cluster.is_err() {
+            old.archive.reserve_packs(&name, Default::default()).await.ok();
+        }
+        cluster
     }
 
     async fn take_over(&self, old: &Predecessor) -> Result<ClusterFile> {
@@ -138,7 +146,10 @@ impl Restore {
         let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
         self.check_record(old, &record).await?;
-        let called = self.check_other_copies(old, &[]).await?;
+        // A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
+        let mut others =
+            Copies::of(&old.archive, &old.keys.archive, old.named_place().cloned(), self.accept_older_copy);
+        others.unused(None).await?;
         self.check_disks_are_needless(old, &record).await?;
         if self.take_over {
             founding.begin()?;
@@ -150,9 +161,9 @@ impl Restore {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
-        let copies = self.check_other_copies(old, &called).await?;
+        let copies = others.unused(None).await?;
         // What is lost may have given out later versions, and a higher W.
-        if self.accept_older_copy || old.has_left_its_place().await {
+        if self.accept_older_copy {
             record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
         }
         let mut backup = old.backup_of(&record).await?;
@@ -176,17 +187,6 @@ impl Restore {
         }
         old.archive.note_arrival().await?;
         founding.write(backup, admin, &old.keys)
-    }
-
-    /// A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
-    ///
-    /// Gives the other copies that can be read. Those that were `called` have had their roll call.
-    async fn check_other_copies(&self, old: &Predecessor, called: &[Archive]) -> Result<Vec<Archive>> {
-        let named = old.named_place().cloned();
-        let copies = moving::other_copies(&old.archive, &old.keys.archive, named, self.accept_older_copy).await?;
-        let uncalled = copies.iter().filter(|copy| called.iter().all(|it| it.location() != copy.location()));
-        moving::check_unused(&Vec::from_iter(uncalled.cloned()), self.accept_older_copy).await?;
-        Ok(copies)
     }
 
     /// Refuses what the operator cannot have meant, while the old cluster can still be started.

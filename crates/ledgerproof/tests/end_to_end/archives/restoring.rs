@@ -1,6 +1,7 @@
 //! A restore is brought up to date from the archive, and never leaves two clusters that answer.
 
 use super::keeping::{Archived, copy, files_in, in_both};
+use super::setting_up::set_archive;
 use crate::backups::restore_with;
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::NoSource;
@@ -357,11 +358,14 @@ async fn a_restore_that_fails_at_its_last_files_can_be_run_again_and_one_that_ha
     let restore = || it.restore("copy", &[text(&backup), "--rehearse"]);
     fs::create_dir_all(dir.join("r3.toml/in-the-way"))?;
     assert!(restore().is_err() && dir.join("r2.toml").exists());
+    let packs = setup::Config::load(&it.dir().join("cluster/n1.toml"))?.open_archive()?.packs()?;
+    assert!(packs.reserved().await?.is_empty(), "a rehearsal that failed keeps packs from being deleted");
     fs::remove_dir_all(dir.join("r3.toml"))?;
     fs::write(dir.join("r1/kept"), "")?;
     assert_not_restored(restore(), "exists already");
     fs::remove_file(dir.join("r1/kept"))?;
     let restored = restore()?;
+    assert!(!packs.reserved().await?.is_empty());
 
     fs::rename(dir.join("cluster.json"), it.dir().join("aside.json"))?;
     assert_not_restored(restore(), "holds a cluster already");
@@ -382,14 +386,27 @@ async fn a_copy_is_not_restored_while_the_archive_is_only_away() -> Result<()> {
     std::os::unix::fs::symlink(it.stored(), it.stored())?;
     assert_not_restored(restore(), "may have later changes");
     fs::remove_file(it.stored())?;
-
-    let (call, stored) = (second.join("roll-call"), it.stored());
-    let mount = tokio::spawn(async move {
-        until("the roll call", || std::future::ready(require(call.exists(), "none yet"))).await?;
-        anyhow::Ok(fs::rename(aside, stored)?)
-    });
+    // A folder that is not mounted is absent, or empty.
+    assert_not_restored(restore(), "give --accept-older-copy");
+    fs::create_dir(it.stored())?;
+    assert_not_restored(restore(), "give --accept-older-copy");
+    assert!(!it.dir().join("refused").exists() && !second.join("owner").exists());
+    fs::rename(aside, it.stored())?;
     assert_not_restored(restore(), "is an old copy");
-    mount.await?
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_was_made_anew_does_not_vouch_for_a_copy() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, second) = (it.back_up().await?, it.dir().join("second"));
+    it.world.cluster.kill()?;
+    fs::rename(it.stored(), &second)?;
+    run(&mut set_archive(&it.world.turn.site, &it.location))?;
+    assert_not_restored(it.restore("refused", &[text(&backup), "--archive", text(&second)]), "has lost its record");
+    let moved = run(&mut set_archive(&it.world.turn.site, "second"));
+    assert!(format!("{moved:?}").contains("has lost its record"), "{moved:?}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -446,13 +463,13 @@ async fn a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_m
     it.world.cluster.kill()?;
     copy(&it.stored(), &it.dir().join("older"))?;
     fs::rename(it.stored(), it.dir().join("moved"))?;
-    for (place, consent) in [("older", &["--accept-older-copy"][..]), ("moved", &[])] {
+    for (place, waiver) in [("older", &[][..]), ("moved", &["--allow-lower-watermark"])] {
         let archive = it.dir().join(place);
-        let from = [&[text(&backup), "--archive", text(&archive)], consent].concat();
+        let from = [&[text(&backup), "--archive", text(&archive), "--accept-older-copy"], waiver].concat();
         let config =
             setup::Config::load(&it.restore(&format!("of-{place}"), &from)?.nodes[0].dir.with_extension("toml"))?;
         let mut state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
-        assert_eq!(state.awaits_settled_tip(), !consent.is_empty());
+        assert_eq!(state.awaits_settled_tip(), waiver.is_empty());
         let next = state.decoders.add(ledger::Abi { name: "new".into(), json: "[]".into() });
         assert!(next.0 > 1 << 40, "{place}: {next}");
     }

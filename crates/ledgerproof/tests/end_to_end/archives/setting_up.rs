@@ -40,7 +40,7 @@ async fn last_words(site: &Site, config: &Path) -> Result<String> {
     Ok(String::from_utf8(output.stderr)?)
 }
 
-fn set_archive(site: &Site, place: &str) -> Command {
+pub fn set_archive(site: &Site, place: &str) -> Command {
     let mut set = Command::new(&site.binary);
     set.args(["set-archive", "--dir=cluster", "--archive", place]).current_dir(&site.dir);
     set
@@ -182,6 +182,7 @@ async fn the_archive_of_a_running_cluster_is_not_left_behind() -> Result<()> {
     let site = &world.turn.site;
     assert_fails(set_archive(site, "moved").arg("--empty"), "is running on");
     assert!(!site.dir.join("cluster/archive/moved-to").exists());
+    assert!(!site.dir.join("moved/made-for").exists(), "a move that was refused has reserved the new place");
     Ok(())
 }
 
