@@ -20,4 +20,9 @@ A dispute can still wait for those 10 s. A shorter time would refuse questions o
 **Test.** `a_ledger_that_can_commit_nothing_stops_confirming_reads`.
 
 **Open.** An independent test of this fix, run by a model, imported 1.5 million rows over links of 20 Mbit/s. Questions got 503 once that entry had been under way for 10 s, where they used to be answered.
-Counting its progress as a commit would let a dispute wait behind it for as long. So the refusal stays until a dispute can overtake an entry. No test keeps this case.
+Counting its progress as a commit would let a dispute wait behind it for as long. So the refusal stays until a dispute can overtake an entry.
+An import of funds goes in small parts, which a dispute can overtake. A list of tokens is one entry, so the fix is to send that in parts too. That needs a new command and a new field of the state, and has not been tried.
+No test keeps this case: one that sent a large entry over narrow links saw no read refused, and why is not known.
+
+By the code, each commit also starts the 10 s again, so a dispute could wait longer behind a ledger that commits a little every 9 s.
+Timing every entry was tried. Its test saw no read refused either with or without that, so the change was not kept.

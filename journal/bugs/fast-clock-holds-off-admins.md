@@ -18,6 +18,9 @@
 
 I first counted all clocks that differ. With three different clocks, nobody would then have reported a lapse.
 
+The query log reads clocks with the same call, but judges them by another rule. It needs a majority that agrees on a time, waits a second for a silent node, and keeps its result for 10 s.
+Here that would delay the report of a lapse just when a node is paused.
+
 **Cost.** A call to each of those nodes before each report or round of renewals. A silent node can delay a report by half a second, if its clock would decide.
 
 **What is left.** In a tie the node reports, since a needless refusal is better than a late change. The node with the wrong clock still refuses the people who ask it, and others refuse a sign-in that it opened until that is renewed.

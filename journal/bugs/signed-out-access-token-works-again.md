@@ -16,7 +16,6 @@
 
 **Cost.** Two more fields in the ledger's state. A program that logs out must get a new token.
 
-**What is left.** A token that the cluster had never seen is not ended. Nor is one whose session 0.5.0 opened. If `revocation_seconds` is raised, a token that was forgotten as too old is young enough again.
-To keep every hash for the longest setting, a day, would let one busy program fill the ledger.
+**What is left.** A token that the cluster had never seen is not ended. Nor is one whose session 0.5.0 opened. Raising `revocation_seconds` undid a sign-out, until [a later fix](raised-limit-undoes-a-sign-out.md).
 
 **Tests.** `an_access_token_that_was_signed_out_opens_no_session_again`, and against a real provider the console's "an access token that was signed out is refused".

@@ -86,7 +86,7 @@ pub use receipts::{ChangeId, Receipt};
 pub use record::{COUNTS_PER_GENERATION, Generation, Mark, RecordStep, Recording, Urgency, Voters};
 pub use salvage::Salvage;
 pub use segment::{BlockSummary, Decoding, Segment, Summary};
-pub use sessions::{RefreshToken, Renewal, Session, SessionChange, Sessions, ShortLived, Verdict};
+pub use sessions::{AccessToken, RefreshToken, Renewal, Session, SessionChange, Sessions, ShortLived, Verdict};
 pub use sign_in::{Rights, Sealed, SignIn};
 pub use size::MAX_FUNDS;
 pub use staging::{FundsPart, StagedImport};

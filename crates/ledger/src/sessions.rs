@@ -44,9 +44,17 @@ pub struct Session {
     /// Whether a node has found `confirmed` too old. No change of this person's is then committed.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub has_lapsed: bool,
-    /// For a provider's access token, the hash of its signed part. The same claims can have several valid signatures.
+    /// Set if its token is the provider's own.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
-    pub claims_hash: Option<B256>,
+    pub access_token: Option<AccessToken>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccessToken {
+    /// The hash of its signed part. The same claims can have several valid signatures.
+    pub claims_hash: B256,
+    /// From then on it is refused under any settings. Its session may end sooner.
+    pub expires: Timestamp,
 }
 
 impl Rules {
@@ -119,7 +127,7 @@ pub struct ShortLived {
 pub struct Sessions {
     pub people: OrdMap<B256, Arc<Session>>,
     pub short_lived: OrdMap<B256, ShortLived>,
-    /// When each access token expires that was signed out, by [`Session::claims_hash`]. It would otherwise open a new session.
+    /// When each access token expires that was signed out, by [`AccessToken::claims_hash`]. It would otherwise open a new session.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub signed_out: OrdMap<B256, Timestamp>,
 }
@@ -206,7 +214,8 @@ impl Access {
         let Some(settings) = self.sign_in.as_ref().filter(|it| it.identity() == identity) else {
             return Err(Refusal::Invalid("the settings of sign-in have changed: sign in again".into()));
         };
-        let is_signed_out = session.claims_hash.is_some_and(|hash| self.sessions.signed_out.contains_key(&hash));
+        let is_signed_out =
+            session.access_token.is_some_and(|it| self.sessions.signed_out.contains_key(&it.claims_hash));
         require!(!is_signed_out, "the token has been signed out: get a new one");
         let name = &session.name;
         let is_taken = self.users.keys().any(|user| rules.is_one_name(user, name));
@@ -326,8 +335,8 @@ impl Sessions {
     }
 
     fn sign_out(&mut self, token_hashes: Vec<B256>) {
-        let ended = token_hashes.iter().filter_map(|hash| self.people.get(hash));
-        self.signed_out.extend(ended.filter_map(|session| Some((session.claims_hash?, session.expires))));
+        let ended = token_hashes.iter().filter_map(|hash| self.people.get(hash)?.access_token);
+        self.signed_out.extend(ended.map(|token| (token.claims_hash, token.expires)));
         self.end(token_hashes);
     }
 

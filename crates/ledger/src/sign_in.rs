@@ -36,6 +36,8 @@ pub struct SignIn {
 }
 
 impl SignIn {
+    pub const MOST_REVOCATION_SECONDS: u32 = 86_400;
+
     /// Stands for the settings that decide who a person is. Sessions end when it changes.
     pub fn identity(&self) -> B256 {
         digest(&(&self.issuer, &self.client_id, &self.audience, &self.name_claim, &self.groups_claim))

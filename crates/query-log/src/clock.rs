@@ -24,7 +24,7 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Asks what a node's own clock shows.
 #[derive(Serialize, Deserialize)]
-struct ReadClock;
+pub struct ReadClock;
 
 impl Call for ReadClock {
     const NAME: &'static str = "query-log/clock";

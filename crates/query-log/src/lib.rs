@@ -31,6 +31,7 @@ mod timeouts;
 mod write;
 
 pub use archived::Audit;
+pub use clock::ReadClock;
 pub use entry::Entry;
 pub use ledger::query_log::Loss;
 pub use legacy::restore;

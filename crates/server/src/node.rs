@@ -241,7 +241,6 @@ fn start(
     supervisor::vital_thread("backstop", || backstop.run())?;
 
     crate::rotation::serve(config.keys.clone(), routes);
-    crate::sign_in::clock::serve(routes);
     let log_config = query_log::Config::new(config.query_log_dir(), archive.clone());
     let query_log = QueryLog::open(log_config, ledger.clone(), peers.clone(), routes)?;
     let (maintained, old_pieces) = (query_log.clone(), store.clone());

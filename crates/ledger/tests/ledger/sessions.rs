@@ -3,8 +3,8 @@
 use crate::fixture::Fixture;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{
-    AdminChange, Basis, Command, RefreshToken, Refusal, Renewal, Rights, Role, Sealed, Session, SessionChange,
-    ShortLived, SignIn, Subject, User, Verdict,
+    AccessToken, AdminChange, Basis, Command, RefreshToken, Refusal, Renewal, Rights, Role, Sealed, Session,
+    SessionChange, ShortLived, SignIn, Subject, User, Verdict,
 };
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ fn of_ann(groups: &[&str], confirmed: i64, expires: i64) -> Arc<Session> {
         claimed: None,
         opened: Some(confirmed),
         has_lapsed: false,
-        claims_hash: None,
+        access_token: None,
     }
     .into()
 }
@@ -292,13 +292,30 @@ fn a_renewal_in_a_log_of_0_5_keeps_the_refresh_token_and_brings_no_session_back(
     assert_eq!(ledger.state.access.sessions, Default::default());
 }
 
+/// Whether an access token that lasts for so many `hours` gets a session, which lasts for one.
+fn adopt(ledger: &mut Fixture, claims: &str, signature: &str, hours: i64) -> bool {
+    let access_token = Some(AccessToken { claims_hash: User::hash_token(claims), expires: hours_from_now(hours) });
+    let session = Session { refresh_token: None, access_token, ..Session::clone(&of_ann(&["north"], 0, 1)) };
+    ledger.run(Command::Sessions(open(&format!("{claims}.{signature}"), session.into()))).is_ok()
+}
+
+#[test]
+fn a_sign_out_lasts_as_long_as_its_token_though_revocation_seconds_is_raised() {
+    let mut ledger = signed_in(&["north"]);
+    let expire = |hours| SessionChange::Expire(vec![User::hash_token("old")], hours_from_now(hours));
+    assert!(adopt(&mut ledger, "old", "a", 5));
+    let raise = configure(SignIn { revocation_seconds: SignIn::MOST_REVOCATION_SECONDS, ..settings() });
+    for step in [SessionChange::SignOut("ann".into()), expire(3), raise] {
+        change(&mut ledger, step);
+    }
+    assert!(!adopt(&mut ledger, "old", "a", 5));
+    change(&mut ledger, expire(6));
+    assert!(ledger.state.access.sessions.signed_out.is_empty());
+}
+
 #[test]
 fn an_access_token_that_was_signed_out_opens_no_session_again() {
-    let send = |ledger: &mut Fixture, claims: &str, signature: &str| {
-        let claims_hash = Some(User::hash_token(claims));
-        let session = Session { refresh_token: None, claims_hash, ..Session::clone(&of_ann(&["north"], 0, 1)) };
-        ledger.run(Command::Sessions(open(&format!("{claims}.{signature}"), session.into()))).is_ok()
-    };
+    let send = |ledger: &mut Fixture, claims: &str, signature: &str| adopt(ledger, claims, signature, 1);
     for end in [SessionChange::Close(User::hash_token("old.a")), SessionChange::SignOut("Ann".into())] {
         let mut ledger = signed_in(&["north"]);
         assert!(send(&mut ledger, "old", "a"));

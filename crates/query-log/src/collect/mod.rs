@@ -166,6 +166,7 @@ impl<'a> Pass<'a> {
             books.close_gap(now);
         }
         books.migration.begin(&log.links.ledger.view(), now);
+        books.surveyed = Some(survey.began);
         let since = head.round.whole_until();
         let restarted = survey.note_starts(&mut books.starts).then(|| Loss::restart_gap(since, now));
         books.losses.extend(books.roster.update(&survey.voters, &survey.disks(), since, now).or(restarted));

@@ -26,6 +26,8 @@ pub(super) const CONCURRENT_CALLS: usize = 16;
 const DOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Survey {
+    /// A time from before any writer was asked.
+    pub began: Timestamp,
     nodes: BTreeSet<NodeName>,
     /// How many of those with a spool gave no listing.
     silent: usize,
@@ -42,7 +44,7 @@ pub(super) struct Survey {
 
 impl Survey {
     pub async fn take(links: &Links, accounts: &Accounts, reads_marks: bool) -> Result<Self> {
-        let view = links.ledger.view();
+        let (began, view) = (links.clock.now(), links.ledger.view());
         ensure!(view.nodes.get(links.name()).is_some(), "this node has not joined the cluster");
         let nodes = BTreeSet::from_iter(view.nodes.iter().map(|node| node.info.name.clone()));
         // A node that has given up its roles may still have copies.
@@ -104,6 +106,7 @@ impl Survey {
         });
         let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
         Ok(Self {
+            began,
             nodes,
             silent: asked.len() - listings.len(),
             voters,

@@ -32,7 +32,7 @@ const FORMAT: u8 = 2;
 /// So many spans of one level become one of the next.
 const FAN_OUT: usize = 8;
 
-/// A round has every entry from before its time, less this: it takes a while, and an entry's time is taken first.
+/// A round has every entry from before it began, less this: an entry's time is taken first, and by another clock.
 const MARGIN: SignedDuration = SignedDuration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub(crate) struct Books {
     pub gap: Option<Loss>,
     pub roster: Roster,
     pub starts: Starts,
+    /// When the last round that read the spools began. It may lack all that came later. 0.5.0 did not keep it.
+    pub surveyed: Option<Timestamp>,
 }
 
 impl Books {
@@ -213,7 +215,8 @@ impl Round {
 
     /// The time from which later rounds may have entries.
     pub fn whole_until(&self) -> Option<Timestamp> {
-        let listed = self.time.checked_sub(MARGIN).ok().filter(|_| self.id.number > 0);
+        let began = self.books.surveyed.unwrap_or(self.time).min(self.time);
+        let listed = began.checked_sub(MARGIN).ok().filter(|_| self.id.number > 0);
         self.books.roster.loss(self.time).map_or(listed, |doubt| doubt.since)
     }
 

@@ -23,7 +23,7 @@ pub(super) fn decode(bytes: &[u8]) -> postcard::Result<Round> {
             .collect(),
         branches: Vec::new(),
         released: number,
-        books: Books { accounts, losses, migration, gap, roster, starts: Default::default() },
+        books: Books { accounts, losses, migration, gap, roster, ..Books::default() },
     })
 }
 

@@ -115,7 +115,10 @@ impl SignInSettings {
                 self.audience.as_ref() == Some(&self.client_id),
                 "`audience` must differ from `client_id`, or an ID token would pass for an access token",
             ),
-            (!(5..=86_400).contains(&self.revocation_seconds), "`revocation_seconds` is from 5 to 86400"),
+            (
+                !(5..=SignIn::MOST_REVOCATION_SECONDS).contains(&self.revocation_seconds),
+                "`revocation_seconds` is from 5 to 86400",
+            ),
             (!(1..=720).contains(&self.session_hours), "`session_hours` is from 1 to 720"),
         ];
         let general = faults.into_iter().find_map(|(is_so, fault)| is_so.then(|| fault.into()));

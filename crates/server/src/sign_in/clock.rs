@@ -5,7 +5,7 @@ use crate::node::Node;
 use futures::{StreamExt, stream::FuturesUnordered};
 use jiff::{SignedDuration, Timestamp};
 use ledger::Ledger;
-use serde::{Deserialize, Serialize};
+use query_log::ReadClock;
 use std::time::Duration;
 
 /// The report of a lapse may wait this long for a silent node.
@@ -13,18 +13,6 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Clocks agree within this part of `revocation_seconds`. A session is renewed at half, so it does not lapse by such a clock.
 const TOLERANCE_DIVISOR: i32 = 4;
-
-#[derive(Serialize, Deserialize)]
-struct ReadClock;
-
-impl net::Call for ReadClock {
-    const NAME: &'static str = "sign-in/clock";
-    type Reply = Timestamp;
-}
-
-pub fn serve(routes: &mut net::Routes) {
-    routes.handle(|ReadClock| async { Timestamp::now() });
-}
 
 /// Fails if sign-in is on, and the clocks of the nodes with the ledger role outvote this one's.
 pub(super) async fn check(node: &Node) -> Result<()> {

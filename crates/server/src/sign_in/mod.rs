@@ -12,7 +12,7 @@ pub mod renewal;
 use crate::node::Node;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, Ledger, LedgerError, Revision, Sealed, Session, SessionChange, SignIn, User};
+use ledger::{AccessToken, Command, Ledger, LedgerError, Revision, Sealed, Session, SessionChange, SignIn, User};
 use parking_lot::Mutex;
 use person::Person;
 use provider::{Claims, Provider, Tokens};
@@ -189,8 +189,11 @@ impl<'a> RelyingParty<'a> {
             return Err(refused(&format!("the token is older than revocation_seconds, {seconds}: get a new one")));
         }
         let session = Person::of(&claims, &self.settings)?.session(issued, expires.min(issued + limit), None);
-        let claims_hash = token.rsplit_once('.').map(|(signed, _)| User::hash_token(signed));
-        self.open(token, Session { claims_hash, ..session }).await
+        // The limit may be raised, and a token that is not taken for backdated now may be later.
+        let longest = SignedDuration::from_secs(SignIn::MOST_REVOCATION_SECONDS.into()) + ENTRA_BACKDATING;
+        let claims_hash = User::hash_token(token.rsplit_once('.').map_or(token, |(signed, _)| signed));
+        let access_token = Some(AccessToken { claims_hash, expires: expires.min(issued + longest) });
+        self.open(token, Session { access_token, ..session }).await
     }
 
     fn key(&self) -> Result<WrappingKey> {

@@ -121,7 +121,7 @@ impl Person {
             claimed: None,
             opened: Some(confirmed),
             has_lapsed: false,
-            claims_hash: None,
+            access_token: None,
         }
     }
 }
