@@ -54,9 +54,12 @@ fn archives() -> Result<Vec<PathBuf>> {
     Ok(archives)
 }
 
+fn is_of(archive: &Path, release: &str) -> bool {
+    archive.file_name().unwrap_or_default().to_string_lossy().starts_with(release)
+}
+
 fn is_whole(archive: &Path) -> bool {
-    let name = archive.file_name().unwrap_or_default().to_string_lossy();
-    !["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|release| name.starts_with(release))
+    !["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|release| is_of(archive, release))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -66,8 +69,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let turn = Turn::take().await?;
         let (site, no_source) = (&turn.site, NoSource::new()?);
         let manifest = lay_out(site, &archive, &no_source)?;
-        let name = archive.file_name().unwrap_or_default().to_string_lossy();
-        let is_first_format = name.starts_with("0.1.") || name.starts_with("0.2.");
+        let is_first_format = is_of(&archive, "0.1.") || is_of(&archive, "0.2.");
         let started = Timestamp::now();
         let format = if is_first_format { b'1' } else { b'2' };
         ensure!(files_in_format(&manifest, format)? > 0, "no segment is in its release's format");
@@ -141,7 +143,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         crate::query_log_faults::assert_has_all(&log, &site.dir.join("backup.json"))?;
         // Two spools of 0.3.0 had lines that were not synced, and the machine has been booted since.
-        let doubted = if name.starts_with("0.3.") { &["n1", "n2"][..] } else { &[] };
+        let doubted = if is_of(&archive, "0.3.") { &["n1", "n2"][..] } else { &[] };
         let named =
             Vec::from_iter(harness::client::losses_beyond_restarts(&log).iter().map(|loss| loss["node"].clone()));
         assert_eq!(named, doubted, "{}", archive.display());

@@ -1,9 +1,10 @@
 //! Writes a release's archives: a cluster of each chain, with one of everything that the release stores.
 
-use super::whole::{Stored, ask};
+use super::whole::{Stored, ask, files_under};
 use super::{ARCHIVES, WHOLE_LOG, layout, lock_addresses, until_indexed};
-use crate::operations::{cli, start_nodes};
-use crate::world::Turn;
+use crate::backups::restore_with;
+use crate::operations::{cli, start_nodes, text};
+use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
 use harness::chain::{Chain, Site};
@@ -63,13 +64,15 @@ const EVIDENCE: &[(&str, &str)] = &[
     ("event.json", "prove event EVENT --in=DIR/evidence/holdings.json"),
     ("link.json", "prove link DIR/evidence/holdings.json DIR/evidence/statement.json"),
     ("package/", "certify added --period=FY2025 --include=DIR/evidence/books.json"),
+    ("matched/", "certify added --period=FY2025 --include=DIR/evidence/transactions.json"),
+    ("late-link.json", "prove link DIR/evidence/matched DIR/evidence/later.json"),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "writes the archives of a new release"]
 async fn store_for_later_versions() -> Result<()> {
     let _addresses = lock_addresses()?;
-    for (suffix, profile) in [("", CORVID), ("-ethereum", ETHEREUM)] {
+    for (suffix, profile) in [("-ethereum", ETHEREUM), ("", CORVID)] {
         let archive = Path::new(ARCHIVES).join(format!("{}{suffix}.tar.xz", env!("CARGO_PKG_VERSION")));
         ensure!(!archive.exists(), "{} is there already", archive.display());
         let turn = Turn::take().await?;
@@ -91,10 +94,14 @@ fn words(command: &str) -> Vec<String> {
 /// Its nodes are killed at the end, with blocks above W and an entry of the query log that are only on their disks.
 async fn run_cluster(site: &Site, profile: &str) -> Result<Stored> {
     let chain = Chain::prepare(site, site.write("profile.toml", &format!("{profile}{BOTH}"))?, "127.0.0.1", 1)?;
-    let manifest = init(site, &chain)?;
+    let manifest = set_up(site, &chain, "cluster", &founding(&chain))?;
+    chain.start().await?;
+    // So one of the two clusters has a predecessor.
+    if profile == ETHEREUM {
+        lose_and_restore(site, &chain, &manifest).await?;
+    }
     let client = &manifest.clients()?[0];
     let command = async |command: &str| ask(site, &manifest, &words(command)).await;
-    chain.start().await?;
     let running = start_nodes(site, &manifest, 0)?;
     client.certified(chain.history_end() + 128).await?;
     until_runs_merge(site).await?;
@@ -122,7 +129,8 @@ async fn run_cluster(site: &Site, profile: &str) -> Result<Stored> {
     site.write("funds.csv", &format!("fund,wallet,to_block\nadded,{second},150\n"))?;
     command("funds import DIR/funds.csv --add").await?;
     until_indexed(&manifest, &manifest.token).await?;
-    until("one of everything", || has_everything(site, &manifest, profile == CORVID)).await?;
+    ask_at_length(&manifest).await?;
+    until("one of everything", || has_everything(site, &manifest, profile)).await?;
 
     let mut stored = Stored { token: manifest.token.clone(), revoked_token, ..Stored::default() };
     let event = &client.rows("select block, tx_index, event_index, tx_hash from events order by 1, 2, 3").await?[0];
@@ -143,25 +151,70 @@ async fn run_cluster(site: &Site, profile: &str) -> Result<Stored> {
         stored.evidence.push((name.to_string(), words(&making)));
     }
     command("backup --out=DIR/backup.json").await?;
-    stored.query_log = cli(&manifest, WHOLE_LOG).await?["entries"].take();
+    if profile == CORVID {
+        restore_with(
+            site,
+            &[text(&site.dir.join("backup.json")), "--rehearse"],
+            "rehearsal",
+            &NoSource::new()?.url,
+            3,
+        )?;
+    }
+    let mut log = cli(&manifest, WHOLE_LOG).await?;
+    stored.losses = serde_json::from_value(json!(harness::client::losses_beyond_restarts(&log)))?;
+    stored.query_log = log["entries"].take();
     stored.last_query = "select 'not archived yet'".into();
     client.rows(&stored.last_query).await?;
     Ok(stored)
 }
 
-fn init(site: &Site, chain: &Chain) -> Result<Manifest> {
-    let (dir, about) = (site.dir.join("cluster"), &chain.description);
+fn founding(chain: &Chain) -> Vec<String> {
+    let (id, key) = (chain.description.chain_id, &chain.description.chain_key);
+    words(&format!("init --chain-id={id} --chain-key={key} --funds=funds.csv --tokens=tokens.csv --abi=abis/pool.json"))
+}
+
+/// Has `command` write a cluster's configuration into `folder`.
+fn set_up(site: &Site, chain: &Chain, folder: &str, command: &[String]) -> Result<Manifest> {
+    let dir = site.dir.join(folder);
     run(Command::new(&site.binary)
-        .args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key])
-        .args(["--funds=funds.csv", "--tokens=tokens.csv", "--abi=abis/pool.json"])
+        .args(command)
         .args(layout(&dir))
         .args(chain.endpoint_options())
         .current_dir(&chain.state_dir))?;
     let manifest = Manifest::read(&dir)?;
-    for config in manifest.nodes.iter().map(|node| node.dir.with_extension("toml")) {
-        fs::write(&config, format!("segment_blocks = 64\n{}", fs::read_to_string(&config)?))?;
+    for file in manifest.nodes.iter().map(|node| node.dir.with_extension("toml")) {
+        let mut config: toml::Table = fs::read_to_string(&file)?.parse()?;
+        // The cluster will be unpacked elsewhere.
+        config.insert("archive".into(), "archive".into());
+        config.extend([("segment_blocks".into(), 64.into()), ("cache_mib".into(), 1024.into())]);
+        fs::write(&file, config.to_string())?;
     }
     Ok(manifest)
+}
+
+/// Runs a cluster for a while, and puts one that is restored from its archive into its folder.
+async fn lose_and_restore(site: &Site, chain: &Chain, manifest: &Manifest) -> Result<()> {
+    let running = start_nodes(site, manifest, 0)?;
+    manifest.clients()?[0].certified(chain.history_end()).await?;
+    let [backup, cluster, restored] = ["lost.json", "cluster", "restored"].map(|name| site.dir.join(name));
+    until("a backup", async || cli(manifest, &["backup", "--out", text(&backup)]).await).await?;
+    drop(running);
+    set_up(site, chain, "restored", &["restore", text(&backup), "--accept-missing-blocks"].map(String::from))?;
+    fs::rename(cluster.join("archive"), restored.join("archive"))?;
+    fs::remove_dir_all(&cluster)?;
+    Ok(fs::rename(restored, cluster)?)
+}
+
+/// Logs more than a round of the query log holds by itself, so that the round gets a piece.
+async fn ask_at_length(manifest: &Manifest) -> Result<()> {
+    let client = &manifest.clients()?[0];
+    for nth in 0..60 {
+        let hashes =
+            format!("select string_agg(md5('{nth}-' || n::text), '' order by n) from generate_series(1, 100) t(n)");
+        let noise = client.rows(&hashes).await?;
+        client.rows(&format!("select length('{}')", noise[0][0].as_str().context("text")?)).await?;
+    }
+    Ok(())
 }
 
 /// The ledger's state, as the archive has it.
@@ -181,21 +234,29 @@ async fn until_runs_merge(site: &Site) -> Result<()> {
     until("a merge of runs", has_merged).await
 }
 
-async fn has_everything(site: &Site, manifest: &Manifest, needs_rollup: bool) -> Result<()> {
+async fn has_everything(site: &Site, manifest: &Manifest, profile: &str) -> Result<()> {
     let state = recorded(site).await?;
     let has_patch = |is_recount| state.index.patches.iter().any(|patch| patch.series.recount.is_some() == is_recount);
+    let is_copied =
+        |kind| manifest.nodes.iter().any(|node| files_under(&node.dir.join("query-log.copies").join(kind)) > 0);
     let things = [
         ("dictionary", !state.contracts.is_empty()),
-        ("rollup", !needs_rollup || !state.index.levels[0].is_empty()),
+        ("rollup", profile != CORVID || !state.index.levels[0].is_empty()),
         ("patch", has_patch(false)),
         ("recount", has_patch(true)),
         ("session", !state.access.sessions.people.is_empty() && !state.access.sessions.short_lived.is_empty()),
+        ("sign-out", !state.access.sessions.signed_out.is_empty()),
+        ("period with pins", state.periods.iter().any(|period| period.pins.is_some())),
+        ("earlier generation", !state.record.follows.is_empty()),
+        ("predecessor", profile != ETHEREUM || !state.predecessors.is_empty()),
+        ("copy of a round", is_copied("history")),
+        ("copy of a piece", is_copied("pieces")),
         ("snapshot", manifest.nodes.iter().all(|node| node.dir.join("ledger/raft/snapshot").exists())),
     ];
     things.into_iter().try_for_each(|(thing, is_there)| require(is_there, format!("there is no {thing}")))
 }
 
-/// Names an identity provider, signs in with one of its access tokens, and makes a password.
+/// Names an identity provider, signs in with two of its access tokens and out with one, and makes a password.
 async fn sign_in(site: &Site, manifest: &Manifest) -> Result<()> {
     const PKCS8_OF_ED25519: &str = "302e020100300506032b657004220420";
     let key = EncodingKey::from_ed_der(&[const_hex::decode(PKCS8_OF_ED25519)?, vec![7; 32]].concat());
@@ -212,12 +273,18 @@ async fn sign_in(site: &Site, manifest: &Manifest) -> Result<()> {
     site.write("sign-in.toml", &format!("issuer = '{issuer}'\n{settings}"))?;
     ask(site, manifest, &words("sign-in set DIR/sign-in.toml")).await?;
     let now = jiff::Timestamp::now().as_second();
-    let claims = json!({
-        "iss": issuer, "aud": "books", "iat": now, "exp": now + 3600,
-        "sub": "1", "email": "auditor@firm.example", "groups": ["auditors"],
-    });
-    let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)?;
-    manifest.clients()?[0].with_token(&token).rows("select 1").await?;
+    for (name, leaves) in [("auditor", false), ("visitor", true)] {
+        let claims = json!({
+            "iss": issuer, "aud": "books", "iat": now, "exp": now + 3600,
+            "sub": name, "email": format!("{name}@firm.example"), "email_verified": true, "groups": ["auditors"],
+        });
+        let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)?;
+        manifest.clients()?[0].with_token(&token).rows("select 1").await?;
+        if leaves {
+            let logout = reqwest::Client::new().post(format!("{}/v1/logout", manifest.nodes[0].http));
+            logout.bearer_auth(token).send().await?.error_for_status()?;
+        }
+    }
     cli(manifest, &["password"]).await.map(drop)
 }
 

@@ -1,6 +1,6 @@
 //! From 0.5.0 on, a stored cluster is whole: it has its configuration, keys and archive beside its data folders.
 
-use super::{WHOLE_LOG, archives, is_whole, layout, lock_addresses, without_new_fields};
+use super::{WHOLE_LOG, archives, is_of, is_whole, layout, lock_addresses, without_new_fields};
 use crate::operations::{assert_refused, cli, start_nodes, text, verdict};
 use crate::query_log_faults::assert_has_all;
 use crate::world::{NoSource, Turn};
@@ -23,6 +23,12 @@ pub struct Stored {
     /// Each name in the folder `evidence`, with the command that made it.
     pub evidence: Vec<(String, Vec<String>)>,
     pub query_log: Value,
+    /// The possible losses that the query log named, beyond those of restarts. A restore leaves one.
+    #[serde(default)]
+    pub losses: Vec<Value>,
+    /// Whether the release certified by rules that have been corrected since.
+    #[serde(skip)]
+    pub has_former_rules: bool,
     /// It was asked after the log was last archived.
     pub last_query: String,
 }
@@ -36,7 +42,16 @@ pub async fn ask(site: &Site, manifest: &Manifest, command: &[String]) -> Result
 fn unpack(site: &Site, archive: &Path) -> Result<Stored> {
     println!("{}", archive.display());
     super::unpack(site, archive)?;
-    Ok(serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?)
+    let stored = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
+    Ok(Stored { has_former_rules: is_of(archive, "0.5."), ..stored })
+}
+
+/// A file counts as one.
+pub fn files_under(path: &Path) -> usize {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| files_under(&entry.path())).sum(),
+        Err(_) => path.is_file().into(),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,17 +60,39 @@ async fn every_released_cluster_starts_on_its_archive_and_gives_the_same_answers
     for archive in archives()?.iter().filter(|it| is_whole(it)) {
         let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
         let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
-        let nodes = ["n1", "n2", "n3"].into_iter().map(|name| without_source(site, name, &no_source));
-        let nodes = nodes.collect::<Result<_>>()?;
-        let manifest = Manifest { corvid: None, token: then.token.clone(), ca: None, funds_csv: None, nodes };
-        let _running = start_nodes(site, &manifest, 0)?;
-        assert_as_then(site, &manifest, &then).await?;
-        let has_lost_nothing = || async {
-            let log = cli(&manifest, WHOLE_LOG).await?;
-            let has_last = log["entries"].to_string().contains(&then.last_query);
-            require(has_last && harness::client::losses_beyond_restarts(&log).is_empty(), log["losses"].to_string())
-        };
-        until("the whole query log", has_lost_nothing).await?;
+        assert_starts_whole(site, &stored_cluster(site, &then, &no_source)?, &then).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_earlier_cluster_loses_nothing_if_it_is_killed_at_each_step_of_its_upgrade() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it) && !is_of(it, env!("CARGO_PKG_VERSION"))) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        let manifest = stored_cluster(site, &then, &no_source)?;
+        let count = |path: &str| files_under(&site.dir.join("cluster/archive").join(path));
+        for (path, stored) in ["record", "query-log/history", "query-log/rounds"].map(|path| (path, count(path))) {
+            let running = start_nodes(site, &manifest, 0)?;
+            until(path, async || require(count(path) > stored, "nothing is written")).await?;
+            running.iter().for_each(|node| node.kill());
+        }
+        assert_starts_whole(site, &manifest, &then).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_query_log_is_mended_from_its_copies_on_the_stores() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it) && !is_of(it, "0.5.")) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        for folder in ["history", "pieces"] {
+            fs::remove_dir_all(site.dir.join("cluster/archive/query-log").join(folder))?;
+        }
+        assert_starts_whole(site, &stored_cluster(site, &then, &no_source)?, &then).await?;
     }
     Ok(())
 }
@@ -70,6 +107,8 @@ async fn every_released_archive_restores_its_cluster_with_no_disk_and_no_source(
         let endpoints = if is_ethereum { &["--rpc", "--signer"][..] } else { &["--source"] };
         run(Command::new(&site.binary)
             .args(["restore", "backup.json", "--archive=cluster/archive"])
+            // It is unpacked away from the place that its backup names.
+            .args(["--accept-older-copy", "--allow-lower-watermark"])
             .args(layout(&dir))
             .args(endpoints.iter().flat_map(|&option| [option, &no_source.url]))
             .current_dir(&site.dir))?;
@@ -78,6 +117,17 @@ async fn every_released_archive_restores_its_cluster_with_no_disk_and_no_source(
         assert_as_then(site, &manifest, &then).await?;
     }
     Ok(())
+}
+
+fn stored_cluster(site: &Site, then: &Stored, no_source: &NoSource) -> Result<Manifest> {
+    let nodes = ["n1", "n2", "n3"].into_iter().map(|name| without_source(site, name, no_source));
+    Ok(Manifest {
+        corvid: None,
+        token: then.token.clone(),
+        ca: None,
+        funds_csv: None,
+        nodes: nodes.collect::<Result<_>>()?,
+    })
 }
 
 /// A stored node, whose endpoints are replaced since another test may be using their ports.
@@ -116,6 +166,18 @@ fn under_any_rules(mut file: Value) -> Value {
     file
 }
 
+async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
+    let _running = start_nodes(site, manifest, 0)?;
+    assert_as_then(site, manifest, then).await?;
+    let has_lost_nothing = || async {
+        let log = cli(manifest, WHOLE_LOG).await?;
+        let has_last = log["entries"].to_string().contains(&then.last_query);
+        let are_known = harness::client::losses_beyond_restarts(&log).iter().all(|loss| then.losses.contains(*loss));
+        require(has_last && are_known, log["losses"].to_string())
+    };
+    until("the whole query log", has_lost_nothing).await
+}
+
 async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
     for (question, answer) in &then.answers {
         assert_eq!(&without_new_fields(ask(site, manifest, question).await?, answer), answer, "{question:?}");
@@ -136,7 +198,8 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
         // A package's page has the day on which it was drawn.
         if stored.is_file() {
             let [stored, again] = [fs::read(stored)?, fs::read(again)?].map(|it| serde_json::from_slice::<Value>(&it));
-            assert_eq!(under_any_rules(again?), under_any_rules(stored?), "{name}");
+            let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };
+            assert_eq!(compared(again?), compared(stored?), "{name}");
         }
     }
 
