@@ -151,6 +151,8 @@ found it, its cause, the fix and the wrong guesses.
 - [baseline](baseline.md): against the first version that ran end to end
 - [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
 - [against-0.4.0](against-0.4.0.md): where 0.5.0 was slower, and the runs behind some of the manual's limits
+- [against-0.5.0](against-0.5.0.md): what the fixes of 0.6.0 cost in speed
+- [independent-check-of-0.6.0](independent-check-of-0.6.0.md): the recorded loads, a review of their checker, and leads
 - [what-no-check-can-tell](what-no-check-can-tell.md): which wrong answers no program could notice, and which only cost too much to prevent
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 0.3.0 cost in speed
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain

@@ -109,8 +109,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | equal-amounts-are-called-cut | Fixed, at no cost | [equal-amounts-are-called-cut](bugs/equal-amounts-are-called-cut.md) | `the_rows_of_one_side_of_an_internal_transfer_may_split_it_but_not_cancel` |
 | console 6 | Fixed. Small differences that together reach the threshold exit 1 | [small-differences-add-up-to-agreement](bugs/small-differences-add-up-to-agreement.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
 | K128 | Fixed for an amount with one wrong digit, or two swapped. No fix is possible for a reversal, which looks like an invented pair, or for an earlier error, since the file has no opening balance | [mistyped-amount-is-called-a-duplicate](bugs/mistyped-amount-is-called-a-duplicate.md) | `a_mistyped_amount_that_equals_a_nearby_row_is_no_duplicate`, `known_issue_an_entry_and_its_reversal_are_two_breaks` |
-| K122 | Fixed, but for amounts of ten digits or more with no `--unit`. Short whole amounts before a block need `--at` | [long-fraction-is-read-as-a-bound](bugs/long-fraction-is-read-as-a-bound.md) | `an_amount_with_a_bare_comma_passes_for_no_other_column` |
-| K123 | Fixed for number formats in books and prices, which need `--ignore-text`. No fix is possible for a file's name, or a sheet that the user passes over | [scale-in-a-number-format-goes-unread](bugs/scale-in-a-number-format-goes-unread.md) | `a_format_that_scales_an_amount_is_refused_until_it_is_named` |
 | own-table-counts-its-total-twice | Fixed, but for a round total under an unknown label. A row that adds up by chance must be moved | [own-table-counts-its-total-twice](bugs/own-table-counts-its-total-twice.md) | `a_total_is_refused_whatever_its_label` |
 | own-table-alters-times | Fixed. Ambiguous times are refused | [own-table-alters-times](bugs/own-table-alters-times.md) | `a_time_is_kept_as_it_is_written_or_refused` |
 | K125 | Fixed. A query must name a column of a table of text alone | [own-table-trusts-usual-headings](bugs/own-table-trusts-usual-headings.md) | `a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings` |
@@ -328,7 +326,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | older-copy-reuses-versions | Fixed, also for `set-archive`, unless no backup names the lost archive. Numbers jump after a move too | [older-copy-reuses-versions](bugs/older-copy-reuses-versions.md) | `a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_may_have_had`, `disks_that_have_no_more_than_an_older_copy_give_up_what_it_lacks` |
-| restore-passes-an-absent-original | Fixed, also if the old cluster wakes meanwhile. Open for a folder that is unmounted throughout, which looks moved | [restore-passes-an-absent-original](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away`, `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call` |
 | restore-shuts-out-the-logs-copies | Fixed. A restore just after a mending may need consent | [restore-shuts-out-the-logs-copies](bugs/restore-shuts-out-the-logs-copies.md) | `a_restore_waits_until_a_lost_archive_has_the_query_log_again` |
 | set-archive-beside-a-live-cluster | Fixed. A move takes 25 s | [set-archive-beside-a-live-cluster](bugs/set-archive-beside-a-live-cluster.md) | `the_archive_of_a_running_cluster_is_not_left_behind` |
 | old-cluster-takes-the-remade-archive | Fixed | [old-cluster-takes-the-remade-archive](bugs/old-cluster-takes-the-remade-archive.md) | `a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_successor` |
@@ -343,7 +340,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | possible-losses-that-are-not-real | K169, and K170's unlogged refusals. No fix is possible while questions are answered without the archive | [possible-losses-that-are-not-real](bugs/possible-losses-that-are-not-real.md) | Three `known_issue_` tests |
 | per-mille-and-ambiguous-titles | Fixed. Three like leads are no bugs | [per-mille-and-ambiguous-titles](bugs/per-mille-and-ambiguous-titles.md) | `a_rate_or_a_currency_counts_under_each_of_its_signs`, `a_title_whose_date_could_be_another_day_is_refused` |
 | dated-total-is-counted-twice | Fixed | [dated-total-is-counted-twice](bugs/dated-total-is-counted-twice.md) | `a_total_is_told_by_all_its_columns` |
-| zone-abbreviation-makes-text | Fixed, but for a name such as `Eastern time` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `a_time_is_kept_as_it_is_written_or_refused` |
 | empty-memo-is-taken-for-a-total | Fixed for long tables. A short one that could be either is still refused | [empty-memo-is-taken-for-a-total](bugs/empty-memo-is-taken-for-a-total.md) | `a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance` |
 | large-books-get-limit | Fixed | [large-books-get-limit](bugs/large-books-get-limit.md) | `breaks_are_charged_as_they_are_found` |
 | bare-limit-on-receipts-stops-w | Fixed. A real limit may be waited for 10 s longer | [bare-limit-on-receipts-stops-w](bugs/bare-limit-on-receipts-stops-w.md) | `single_receipts_are_enough_if_only_a_blocks_meet_a_bare_limit` |
@@ -378,8 +374,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | nested-calls-copy-a-literal | Fixed, at no cost. Each level of `length` doubled a name, with or without a literal | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | `nested_calls_take_memory_by_their_number` |
 | `block::smallint <> 0` was refused | Fixed; one more evaluation for each probe | [narrow-cast-is-past-the-watermark](bugs/narrow-cast-is-past-the-watermark.md) | `a_narrow_cast_of_a_block_is_judged_as_the_block_is` |
 | range-number-is-months | Fixed. It is refused | [range-number-is-months](bugs/range-number-is-months.md) | `a_frames_offset_may_be_a_fraction_only_over_floats` |
-| bracketed-interval-refused | Open, and no fix has been tried. `range (interval '1 day') preceding` is refused since offsets are checked | None | None |
-| guard-in-a-total | Open, and no fix has been tried. The query fails | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | None |
 | K172, guards | Fixed. A guard that is long, may fail, or has a subquery or a total is not taken inside, as the manual says | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | `a_guard_reaches_into_a_subquery` |
 | K172 and the smaller finds in SQL: errors in the engine's words | Fixed: five forms are answered. Three are refused by name: a lateral total beside a subquery, an interval added in a recursive step, and `array_agg` through `postgres_fdw` | [valid-sql-fails-in-the-engines-words](bugs/valid-sql-fails-in-the-engines-words.md) | `a_list_may_begin_with_a_subquery_and_a_subquery_with_values_or_a_bracket` and the others of forms.rs |
 | K172, parameters; parameter-twice-conflicts; `datetime.max` | Fixed, at no cost. Infinity, which asyncpg sends for `datetime.max`, is refused by name | [parameters-are-refused-when-described](bugs/parameters-are-refused-when-described.md) | `a_statement_with_a_parameter_is_described_as_it_is_run` |
@@ -400,7 +394,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K134, the rest | The background audit still samples, and `check` does not. Open, and not tried: a second matcher for replays | [what-no-check-can-tell](what-no-check-can-tell.md#faults-that-a-check-can-miss) | None |
 | K104, a version's number with a slow clock | Fixed. Such numbers are larger | [slow-clock-reuses-a-version](bugs/slow-clock-reuses-a-version.md) | `no_lost_versions_number_is_used_again_if_the_clock_is_behind_an_earlier_restores` |
 | `resolve-conflict` deleted the ledgers that were not chosen | Fixed. Each stays on its disk until an admin deletes it | [conflict-deletes-the-other-ledger](bugs/conflict-deletes-the-other-ledger.md) | `a_ledger_that_is_given_up_stays_on_its_disk` |
-| K140, an access token after its sign-out | Fixed, unless `revocation_seconds` is raised afterwards. The ledger has two more fields | [signed-out-access-token-works-again](bugs/signed-out-access-token-works-again.md) | `an_access_token_that_was_signed_out_opens_no_session_again` |
+| K140, an access token after its sign-out | Fixed. The ledger has two more fields | [signed-out-access-token-works-again](bugs/signed-out-access-token-works-again.md) | `an_access_token_that_was_signed_out_opens_no_session_again` |
 | K140, the rest | They stay. To end the delay, the provider would be asked before each answer. To end an admin's tokens would lock out those whom they added | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | None |
 | K120 | No fix is possible on Corvid. Open on Ethereum, and not tried: each answer would have to ask each contract | [what-no-check-can-tell](what-no-check-can-tell.md#balances-that-move-with-no-event) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
 | K121 | No fix is possible without an ABI: the bytes are those of a usual transfer | [what-no-check-can-tell](what-no-check-can-tell.md#events-that-look-alike) | None can show it |
@@ -439,6 +433,27 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K171, a resolved dispute | Fixed. The ledger has one more field, and questions get 503 while one segment is stored again | [resolved-dispute-needs-a-source](bugs/resolved-dispute-needs-a-source.md) | `a_restore_finds_the_last_undisputed_checkpoint_within_a_segment` |
 | A fast clock holds off admins' changes | Fixed, if most clocks are right. Nodes compare clocks before they end or renew sessions | [fast-clock-holds-off-admins](bugs/fast-clock-holds-off-admins.md) | `a_clock_is_outvoted_only_by_most_of_those_that_are_read` |
 
+### Before the release of 0.6.0
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| A later period that is left out by its label, a pattern or its parts | Fixed. A past hour's label, one made of several columns, or `<>` with an own table's column now needs a limit. One that is counted from data stays open | [later-period-left-out-by-its-label](bugs/later-period-left-out-by-its-label.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `known_issue_a_later_period_that_is_counted_from_data_can_be_left_out` |
+| bracketed-interval-refused | Fixed, at no cost. A negative interval is not refused | [bracketed-interval-is-refused-in-a-frame](bugs/bracketed-interval-is-refused-in-a-frame.md) | `a_frames_offset_may_be_a_fraction_only_over_floats`, `known_issue_a_negative_interval_is_taken_as_a_frames_offset` |
+| guard-in-a-total | Fixed; a `CASE` for each such row | [guard-in-a-total](bugs/guard-in-a-total.md) | `a_guard_reaches_into_a_subquery` |
+| `sql --books` got `limit` at 4.5 million rows | Fixed, at no cost. A list's unused room was charged | [table-of-books-gets-limit](bugs/table-of-books-gets-limit.md) | `the_table_of_books_is_made_in_little_more_memory_than_it_keeps` |
+| K122 | Fixed, unless the chain has an amount of about that size at that block. Short whole amounts before a block need `--at`, and so do long ones that are all far off | [long-fraction-is-read-as-a-bound](bugs/long-fraction-is-read-as-a-bound.md) | `the_fraction_of_a_long_amount_passes_for_no_block` |
+| K123 | Fixed for number formats, and for the usual wordings in a name or on another sheet. Such files need `--ignore-text`, or `::numeric` in an own table. Other wordings stay open | [scale-in-a-name-or-on-a-cover](bugs/scale-in-a-name-or-on-a-cover.md) | `a_scale_in_a_files_name_is_refused_until_it_is_named` |
+| zone-abbreviation-makes-text | Fixed. Notes that mostly start with a date and a time need `::text` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `times_are_not_left_to_sort_as_text_whatever_follows_them` |
+| short-table-is-refused-for-a-total | Fixed. A dated total under an unknown label at the top of a journal is counted, as in 0.5.0 | [short-table-is-refused-for-a-total](bugs/short-table-is-refused-for-a-total.md) | `a_repeated_year_or_the_first_line_of_an_entry_is_no_total` |
+| A copy was restored while the archive's folder was not mounted, or had been made anew | Fixed. A backup from before a move needs `--accept-older-copy` once the old place is deleted | [journal](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away` |
+| A refused `set-archive` and a failed rehearsal left reservations | Fixed | [journal](bugs/failed-commands-leave-reservations.md) | `the_archive_of_a_running_cluster_is_not_left_behind` |
+| A raised `revocation_seconds` undid a sign-out | Fixed. A sign-out is kept for its token's life, at most a day and five minutes | [journal](bugs/raised-limit-undoes-a-sign-out.md) | `a_sign_out_lasts_as_long_as_its_token_though_revocation_seconds_is_raised` |
+| A slow round named a later loss too late | Fixed. A round has one more field | [journal](bugs/slow-round-names-a-loss-too-late.md) | `a_loss_after_a_slow_round_is_named_from_that_rounds_beginning` |
+| Questions get 503 behind one large entry | Open. A list of tokens would have to go in parts | [journal](bugs/dispute-could-not-commit.md) | None |
+| A row that happens to be the sum of others is refused | Open, with no fix tried. A fund named `Total Return` is taken | [refusals-that-0.5.0-did-not-make](bugs/refusals-that-0.5.0-did-not-make.md) | None |
+| `prove event --in` past a period's end, a rare currency's format, and the reason given for `12/31/35` | Open, with no fix tried. The changelog has the steps | [refusals-that-0.5.0-did-not-make](bugs/refusals-that-0.5.0-did-not-make.md) | None |
+| `backup` fails after a restore from a bucket | Open, and its cause is not traced | [backup-fails-after-a-restore](bugs/backup-fails-after-a-restore.md) | None |
+
 ### Open, with no fix tried yet
 
 | Kind | Bugs |
@@ -446,12 +461,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A lost entry of the query log | K107, for a node that dies as a question arrives. Its other two cases should now be [named as a restart](bugs/restart-hides-older-disks.md), but have no test |
 | Growth without bound | K166, for the record's entries and the members' sockets |
 | Tests | K182. K180, K181 and K184 were fixed in 0.5.0 |
-
-These leads were read or seen once, and have not been followed:
-
-- A round of the query log that takes over 30 s may name a later loss's start too late.
-- `sql --books` gets `limit` at 4.5 million rows on a small node, where 0.5.0 answered 5.5 million.
-- An own table with the rows `Oak,2025` and `Total Return,2025` is refused for a total. So is a journal of one day whose first row is the sum of the other two.
 
 ## Against 0.4.0, and since
 
