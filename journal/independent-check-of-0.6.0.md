@@ -17,3 +17,8 @@ Six were refusals because no two holders had synced the query log in 5 s. All th
 
 Of 254 earlier scripts, 253 kept their promise on that commit, nine of them with [a patch](patches). In `slow-stores-are-asked-for-whole-pages`, 56 of 239 questions had no answer in 10 s. Builds shared its cores,
 and the nodes sent only 19 MiB. A review found the patches of `trust-disk…` and `older-ledger…` weaker than their scripts, and that of `one-search…` able to pass on a refusal.
+
+On the release, that script failed again, with one question of 300 unanswered and a median of 1.67 s, where it allows 1. Whole pages were not sent.
+
+Two more loads ran on the release, both with imports sent twice. One passed. The other raised seven alarms about availability. The three that it printed were closes of a period that got 503
+while a new ABI's decoder was built. That refusal is meant, and is newer than the checker.

@@ -7,10 +7,7 @@
 **Cause.** A labelled row that repeats the figures above it [counts as the total of one row](own-table-counts-its-total-twice.md), and here the year was the only figure.
 And [a date that every row has counted as none](dated-total-is-counted-twice.md), so a journal's line looked as bare as a total.
 
-**Fix.** A repeated year is no total, if its heading speaks of years or its label is a usual name of funds. Under the heading `Fund`, such a name may repeat any figure. In a table with a journal's headings, a dated first row that is filled like the others is a line,
-unless it has a word such as `Sum` or `Consolidated`. To drop either rule was rejected, since `Total assets,2025` and a dated total above a list of funds would be counted twice again.
+**A fix that was undone.** 2dcd3b94 and 4d23e233 let a year or a usual name of funds repeat, and took a dated first row under a journal's headings for a line. We thought that only totals with unknown labels would pass.
+An independent test of that fix, run by a model, then had `All Weather Total`, `Oak Total,2000` and a `Fund NAV` above its accounts counted twice. A wrong sum is worse than a refusal, so the refusal is back, and this is open.
 
-**What cannot be fixed.** A dated total at the top of such a journal, under an unknown label, has the form of an entry's first line, and is counted
-(`known_issue_a_dated_total_under_an_unknown_label_passes_for_a_journals_first_line`). A last line that is the sum of all others is still refused, since totals mostly stand there.
-
-**Test.** `a_repeated_year_or_the_first_line_of_an_entry_is_no_total`.
+**Tests.** `a_total_is_refused_though_it_looks_like_a_fund_a_year_or_a_journals_line`, `known_issue_a_fund_named_total_return_is_refused_as_a_total`.

@@ -14,15 +14,6 @@ const LABELS: [&str; 6] = ["total", "totals", "subtotal", "grand total", "total 
 const STEMS: &str = "total totaal totaux zwischensumme gesamt итог всего 合计 合計 总计 總計 総計 小计 小計 합계";
 const WORDS: &str = "sum summe summa suma soma somme razem toplam result ergebnis all overall net combined";
 
-/// Names of funds that have such a word, and the words that head a column of years.
-const FUNDS: [&str; 6] = ["total return", "total market", "total bond", "all weather", "all cap", "net zero"];
-const YEARS: &str = "year yr fy vintage since inception launch launched founded period jahr année año";
-
-/// Words in the headings of a journal, and those that name a whole even there.
-const JOURNALS: &str = "account memo description narrative narration details entry journal voucher ref reference payee \
-    counterparty debit credit dr side";
-const WHOLES: &str = "consolidated group portfolio aggregate batch assets";
-
 /// A sum with so many significant digits is no coincidence.
 const TELLING_DIGITS: usize = 4;
 
@@ -39,21 +30,8 @@ fn has_stem(text: &str) -> bool {
 }
 
 fn may_be_label(text: &str) -> bool {
-    has_stem(text) || has_word(text, WORDS)
-}
-
-fn has_word(text: &str, list: &str) -> bool {
-    text.to_lowercase().split(|c: char| !c.is_alphanumeric()).any(|word| list.split(' ').any(|known| known == word))
-}
-
-/// Whether the first row is a line of a journal like the others. An entry often starts with the sum of its other lines.
-fn starts_an_entry(columns: &[TypedColumn]) -> bool {
-    let is_usual = |it: &TypedColumn| match &it.values[0] {
-        "" => it.kind.is_number() || it.values.iter().all(str::is_empty),
-        text => !may_be_label(text) && !has_word(text, WHOLES),
-    };
-    let is_headed = |words| columns.iter().any(|it| has_word(&it.name, words));
-    is_headed(JOURNALS) && !is_headed("balance") && columns.iter().all(is_usual)
+    let is_known = |word: &str| WORDS.split(' ').any(|known| known == word);
+    has_stem(text) || text.to_lowercase().split(|c: char| !c.is_alphanumeric()).any(is_known)
 }
 
 /// The place of one among the rows, and the column in which it adds up.
@@ -69,16 +47,8 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
         };
         let is_total = |column: &&&TypedColumn| {
             let figure = Figure { column, row };
-            let is_fund = |it: &&&TypedColumn| FUNDS.iter().any(|name| it.values[row].to_lowercase().contains(name));
-            let is_year = || figure.may_be_year() && (has_word(&column.name, YEARS) || texts.iter().any(is_fund));
-            let names_a_fund = || texts.iter().any(|it| has_word(&it.name, "fund") && is_fund(it));
-            let may_repeat_one = || {
-                has_label(row)
-                    && !is_year()
-                    && !names_a_fund()
-                    && (row + 1 == count || figure.is_telling())
-                    && numeric.iter().all(repeats)
-            };
+            let may_repeat_one =
+                || has_label(row) && (row + 1 == count || figure.is_telling()) && numeric.iter().all(repeats);
             figure.adds_up(above.clone(), true).is_some_and(|terms| terms > 1 || may_repeat_one())
                 || figure.adds_up(below.clone(), true) > Some(1)
         };
@@ -108,10 +78,9 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
         likely.find_map(|(row, [above, below])| adds_up(row, above, below))
     });
     let of_all_others = |(row, rest): (usize, Range<usize>)| {
-        // A date that every row has says nothing of this one, outside a journal.
-        let is_entry = row == 0 && starts_an_entry(columns);
-        let is_shared = |it: &TypedColumn| !is_entry && it.values.iter().all(|value| *value == it.values[row]);
-        let is_blank = |it: &TypedColumn| it.values[row].is_empty() || is_shared(it);
+        // A date that every row has says nothing of this one.
+        let is_blank =
+            |it: &TypedColumn| it.values[row].is_empty() || it.values.iter().all(|value| *value == it.values[row]);
         let mut figures = numeric.iter().map(|&column| Figure { column, row });
         let is_bare = others.iter().all(|it| it.kind == ColumnType::Text || is_blank(it));
         let is_total = |it: &Figure| is_bare && it.is_telling() && it.adds_up(rest.clone(), false) > Some(1);
@@ -130,10 +99,6 @@ struct Figure<'a> {
 impl Figure<'_> {
     fn text(&self) -> &str {
         &self.column.values[self.row]
-    }
-
-    fn may_be_year(&self) -> bool {
-        self.text().parse().is_ok_and(|year: u16| (1900..2100).contains(&year))
     }
 
     fn is_telling(&self) -> bool {
