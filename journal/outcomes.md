@@ -446,10 +446,11 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | zone-abbreviation-makes-text | Fixed. Notes that mostly start with a date and a time need `::text` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `times_are_not_left_to_sort_as_text_whatever_follows_them` |
 | short-table-is-refused-for-a-total | Open. A fix counted real totals twice, and was undone | [short-table-is-refused-for-a-total](bugs/short-table-is-refused-for-a-total.md) | `known_issue_a_fund_named_total_return_is_refused_as_a_total` |
 | The new checks of scales, times and labels miss some cases, and refuse harmless ones | Open, with no fix tried | [checks-of-words-err-both-ways](bugs/checks-of-words-err-both-ways.md) | `known_issue_a_time_between_a_weekday_and_a_zones_name_is_text` |
+| `sign-in end` found nobody, once, in a console test | Open, and its cause is unknown | [sign-in-end-finds-nobody](bugs/sign-in-end-finds-nobody.md) | None |
 | `slow-stores-are-asked-for-whole-pages`, again | Open, and its cause is not traced | [independent-check-of-0.6.0](independent-check-of-0.6.0.md) | None |
 | A copy was restored while the archive's folder was not mounted, or had been made anew | Fixed. A backup from before a move needs `--accept-older-copy` once the old place is deleted | [journal](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away` |
 | A refused `set-archive` and a failed rehearsal left reservations | Fixed | [journal](bugs/failed-commands-leave-reservations.md) | `the_archive_of_a_running_cluster_is_not_left_behind` |
-| A raised `revocation_seconds` undid a sign-out | Fixed. A sign-out is kept for its token's life, at most a day and five minutes | [journal](bugs/raised-limit-undoes-a-sign-out.md) | `a_sign_out_lasts_as_long_as_its_token_though_revocation_seconds_is_raised` |
+| A raised `revocation_seconds` undid a sign-out | Fixed for a live session, and open for a token that was already too old. A sign-out is kept for its token's life, at most a day and five minutes | [journal](bugs/raised-limit-undoes-a-sign-out.md) | `a_sign_out_lasts_as_long_as_its_token_though_revocation_seconds_is_raised` |
 | A slow round named a later loss too late | Fixed. A round has one more field | [journal](bugs/slow-round-names-a-loss-too-late.md) | `a_loss_after_a_slow_round_is_named_from_that_rounds_beginning` |
 | Questions get 503 behind one large entry | Open. A list of tokens would have to go in parts | [journal](bugs/dispute-could-not-commit.md) | None |
 | A row that happens to be the sum of others is refused | Open, with no fix tried | [refusals-that-0.5.0-did-not-make](bugs/refusals-that-0.5.0-did-not-make.md) | None |

@@ -14,3 +14,6 @@ Only sign-outs are kept, so the earlier fear of a busy program applies only to o
 **What is left.** `sign-in end` ends only the tokens that have a session. One that the cluster has never seen has none, and neither has one that was too old already.
 
 **Test.** `a_sign_out_lasts_as_long_as_its_token_though_revocation_seconds_is_raised`. It runs on the ledger alone, with no provider.
+
+**Still open.** An independent test of this fix, run by a model, signed out with a token that was already older than `revocation_seconds`. That gave 401 and recorded nothing, since the token had no session.
+It worked again once the limit was raised. No test shows this.
