@@ -9,6 +9,7 @@ mod finality;
 pub mod fingerprint;
 mod hashes;
 mod header;
+mod known;
 mod prefetch;
 mod span;
 pub mod testing;
@@ -24,6 +25,7 @@ pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint}
 pub use finality::{ChainKind, FinalityRule};
 pub use hashes::Hashes;
 pub use header::Header;
+pub use known::{ChainRefusal, NETWORKS, Network};
 pub use prefetch::{PREFETCH_DISTANCE, Prefetches, prefetch};
 pub use scalars::address;
 pub use span::Span;

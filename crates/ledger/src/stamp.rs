@@ -1,7 +1,7 @@
 //! The bound and the versions that an answer names.
 
 use crate::{DecoderVersion, DigestPrefix, FundsVersion, State, TokensVersion};
-use corvid::{B256, Height};
+use corvid::{B256, Height, Network};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub certified: bool,
+    pub chain_id: u64,
     pub block: Option<Height>,
     pub block_hash: Option<B256>,
     #[serde(serialize_with = "rfc3339")]
@@ -23,6 +24,9 @@ pub struct Stamp {
     /// Ethereum's native coin moves with no event, so an answer that is made from events leaves it out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_native_coin: bool,
+    /// The chain is not known to have all its logs under its receipts roots. [`Self::chain_warning`] has the words.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unknown_chain: bool,
 }
 
 impl Stamp {
@@ -31,8 +35,10 @@ impl Stamp {
         view: &State,
         (funds_digest, funds, tokens, decoder): (B256, FundsVersion, TokensVersion, DecoderVersion),
     ) -> Self {
+        let chain_id = view.chain.unwrap_or_default().id;
         Self {
             certified: false,
+            chain_id,
             block: None,
             block_hash: None,
             time: None,
@@ -43,15 +49,22 @@ impl Stamp {
             tokens_digest: view.tokens.digest(tokens),
             decoder_digest: view.decoders.digest(decoder),
             lacks_native_coin: !view.chain_kind.is_corvid(),
+            unknown_chain: !view.chain_kind.is_known(chain_id),
         }
     }
 
-    /// The three versions with their digests, as a request would name them.
+    pub fn chain_warning(&self) -> Option<String> {
+        Network::warning(self.chain_id).filter(|_| self.unknown_chain)
+    }
+
+    /// The three versions with their digests, as a request would name them, and the chain.
     pub fn pins(&self) -> String {
         let [funds, tokens, decoder] =
             [self.funds_digest, self.tokens_digest, self.decoder_digest].map(DigestPrefix::short);
-        let Self { funds_version, tokens_version, decoder_version, .. } = self;
-        format!("funds {funds_version}:{funds} tokens {tokens_version}:{tokens} decoder {decoder_version}:{decoder}")
+        let Self { funds_version, tokens_version, decoder_version, chain_id, .. } = self;
+        format!(
+            "funds {funds_version}:{funds} tokens {tokens_version}:{tokens} decoder {decoder_version}:{decoder} chain {chain_id}"
+        )
     }
 }
 

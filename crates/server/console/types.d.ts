@@ -48,7 +48,9 @@ interface Stamp {
   tokens_digest: string;
   decoder_digest: string;
   decoder_version: number;
+  chain_id: number;
   lacks_native_coin?: boolean;
+  unknown_chain?: boolean;
 }
 
 interface Watermark {

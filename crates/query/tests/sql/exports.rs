@@ -17,7 +17,7 @@ async fn csv_defuses_formulas_and_keeps_negative_amounts() {
     let csv = whole(cluster.answer(sql, at(7)).await.unwrap().csv()).await.unwrap();
     let view = ledger::Ledger::view(&*cluster.ledger);
     let bound = format!(
-        "certified at block 7 {} (funds version 1; decoder version {1}) [funds 1:{2:.18} tokens 0:{4:.18} decoder {1}:{3:.18}]",
+        "certified at block 7 {} (funds version 1; decoder version {1}) [funds 1:{2:.18} tokens 0:{4:.18} decoder {1}:{3:.18} chain 7447]",
         header(7).hash(),
         simulator().abis().len(),
         view.funds.digest(view.funds.version).to_string(),
@@ -36,6 +36,7 @@ async fn parquet_holds_exact_text_and_the_bound() {
     let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(file)).unwrap();
     let bound: serde_json::Value = serde_json::from_str(&reader.schema().metadata()["ledgerproof.bound"]).unwrap();
     assert_eq!((bound["certified"].as_bool(), bound["block"].as_u64()), (Some(false), Some(LINKED)));
+    assert_eq!(bound["chain_id"], 7447);
     let rows = reader.build().unwrap().next().unwrap().unwrap();
     let column = |name| query::text(&rows[name]).unwrap().iter().flatten().map(String::from).collect::<Vec<_>>();
     assert_eq!(column("amount_2"), edge_amounts().iter().map(ToString::to_string).collect::<Vec<_>>());
