@@ -1,9 +1,9 @@
-//! How the ledgers of 0.3.0 to 0.5.0 differ from this version's.
+//! How the ledgers of 0.3.0 to 0.6.0 differ from this version's.
 //!
 //! Their types have only been extended, so their bytes are read as the live ones:
-//! - An enum gets new variants at its end, and an inner struct gets a field only through [`added_since_0_5`].
-//! - [`State`] gets new fields at its end, which [`added_to_state_since_0_5`] lists. No earlier request may change them,
-//!   since members replay an old log from different snapshots.
+//! - An enum gets new variants at its end, and a struct gets a field only through [`added_since_0_6`]. The fields that
+//!   [`State`] and [`Genesis`] got before then are listed here instead.
+//! - No earlier request may change a new field, since members replay an old log from different snapshots.
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
 //!
 //! The holdings index of 0.4.0 or earlier is dropped at the first later request, since it counts events by another rule.
@@ -23,6 +23,7 @@ pub(crate) enum Rules {
     V0_3,
     V0_4,
     V0_5,
+    V0_6,
     #[default]
     Current,
 }
@@ -82,6 +83,13 @@ pub fn added_since_0_5<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>
     if READS.get() <= Rules::V0_5 { Ok(T::default()) } else { T::deserialize(input) }
 }
 
+/// The same for a field that 0.6.0 did not have.
+///
+/// The unit tests write earlier formats, so a field that they reach also needs `stored::tests::unless_released`.
+pub fn added_since_0_6<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    if READS.get() <= Rules::V0_6 { Ok(T::default()) } else { T::deserialize(input) }
+}
+
 impl Rules {
     /// Decodes a value whose last fields its writer did not have, and gives those the values in `added`.
     fn decode_with<T: DeserializeOwned>(self, bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
@@ -97,6 +105,7 @@ impl Rules {
             Self::V0_3 => self.decode_with(bytes, added_to_state()),
             Self::V0_4 => self.decode_with(bytes, added_to_state_since_0_4()),
             Self::V0_5 => self.decode_with(bytes, added_to_state_since_0_5()),
+            Self::V0_6 => self.decode_with(bytes, ()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }
@@ -107,6 +116,7 @@ impl Rules {
             Self::V0_3 => self.decode_with(bytes, added_to_genesis()),
             Self::V0_4 => self.decode_with(bytes, added_to_genesis_since_0_4()),
             Self::V0_5 => self.decode_with(bytes, added_to_genesis_since_0_5()),
+            Self::V0_6 => self.decode_with(bytes, ()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }
