@@ -15,10 +15,16 @@
 ## Ten digits or more
 
 `1700000000,2534` was still read as so many base units at block 2534. To doubt every length would refuse ordinary books in base units, which have just that form.
-But the chain tells the two apart. Such books now pass only if one of their amounts is as long as the chain's at that block, give or take a digit. Otherwise the refusal names the comma.
+0.6.0 let the chain decide: such books passed if one of their amounts was as long as the chain's at that block, give or take a digit.
+We wrote that the rest could not be fixed, since a fund that held about so many base units gives the same bytes. That was wrong, as a review run by a model showed. The file cannot tell, but its user can.
 
-**Cost.** Books of that form in which every amount is far off need `--at` or `--unit base` to get their breaks.
+**Fix.** Length and the chain no longer count. If every row could be one number, the books need `--unit base`, `--at` or quotation marks. `--unit base` now also settles short amounts such as `17,25`, since a base unit has no fraction. It does not settle `17,253`.
 
-**What cannot be fixed.** If the fund held about that many base units at that block, the file has the same bytes as ordinary books.
+| Option | Why not |
+|---|---|
+| Always require `--unit` | Every script that omits it would break, although only this one layout is in doubt |
+| Also ask where a fraction would land under `credit` or `token_id` | Each half would then have to match a movement or an item of its own, so the misreading shows as breaks. Only `as_of` moves the question to a block where the wrong amount can agree |
 
-**Test.** `the_fraction_of_a_long_amount_passes_for_no_block`.
+**Cost.** CSV books in base units, with an unquoted block right after the amount, need one of those three.
+
+**Tests.** `the_unit_is_asked_for_only_where_it_tells_a_decimal_comma_from_two_cells`, `the_fraction_of_a_long_amount_passes_for_no_block`.

@@ -12,6 +12,17 @@ pub fn refusal(column: &str, first: &str, second: &str) -> String {
     )
 }
 
+/// What the two cells would have on either side of the comma, without a sign or a fraction.
+fn sides<'a>(first: &'a str, second: &'a str) -> (&'a str, &'a str) {
+    (first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']), second.split(['.', ')']).next().unwrap_or(""))
+}
+
+/// Whether the comma between two cells of digits could set off thousands.
+pub fn may_be_thousands(first: &str, second: &str) -> bool {
+    let (start, next) = sides(first, second);
+    start.len() <= 3 && !start.starts_with('0') && next.len() == 3
+}
+
 /// Refuses a row in which a number may have been split. But if both halves fit columns of numbers, the file's own reader has
 /// more to go by: this gives it the second half under the column of the first.
 pub fn check<'a, const N: usize>(
@@ -28,13 +39,12 @@ pub fn check<'a, const N: usize>(
     for (nth, column) in columns.iter().enumerate().filter(|(_, column)| column.holds.may_be_grouped()) {
         let Some(place) = header.places[nth].filter(|place| place + 1 < row.cells.len()) else { continue };
         let (first, second) = (row.text(place), row.text(place + 1));
-        let start = first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']);
-        let next = second.split(['.', ')']).next().unwrap_or("");
+        let (start, next) = sides(first, second);
         let last_group = start.rsplit(['.', ' ']).next().unwrap_or("");
         if !is_digits(last_group) || !is_digits(next) {
             continue;
         }
-        let is_thousands = start.len() <= 3 && !start.starts_with('0') && next.len() == 3;
+        let is_thousands = may_be_thousands(first, second);
         let is_whole = last_group == start || last_group.len() == 3;
         let is_fraction = column.holds == Holds::Amounts && is_whole && is_digits(second.trim_end_matches(')'));
         let is_padded = next.len() > 1 && next.starts_with('0');

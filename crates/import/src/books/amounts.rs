@@ -4,6 +4,7 @@ use super::lists::TokenNames;
 use super::{File, Unit};
 use crate::cell::Cell;
 use crate::number::{Mark, Notation, Number};
+use crate::split;
 use corvid::Asset;
 use holdings::Amount;
 use std::sync::OnceLock;
@@ -35,15 +36,15 @@ impl<'a> Amounts<'a> {
         self.survey().places
     }
 
-    /// Whether digits after a comma can be neither the thousands nor the fraction of the whole number in `cell`.
-    pub fn is_complete(&self, cell: Cell) -> bool {
-        /// A longer number with no separators is in base units, unless the user says otherwise.
-        const MOST_DIGITS_OF_TOKENS: usize = 9;
-        let digits = cell.text.bytes().filter(u8::is_ascii_digit).count();
+    /// The refusal of an amount whose thousands or fraction could be the next cell. Base units have no fraction.
+    pub fn split(&self, cell: Cell) -> Option<String> {
+        let may_be_thousands = split::may_be_thousands(cell.text, cell.may_go_on?);
         match self.stated {
-            Some(Unit::Base) => digits > 3,
-            Some(Unit::Tokens) => false,
-            None => digits > MOST_DIGITS_OF_TOKENS,
+            Some(Unit::Base) if !may_be_thousands => None,
+            None if !may_be_thousands => {
+                Some(format!("{}. Or state that the amounts are base units (--unit base)", cell.split()?))
+            }
+            _ => cell.split(),
         }
     }
 

@@ -67,8 +67,6 @@ pub struct BooksFile {
     pub as_of_heading: AsOfHeading,
     /// The refusal that is due unless the user gives that bound too, if in every row it could be part of an amount.
     pub as_of_doubt: Option<ImportError>,
-    /// The same if only their length speaks for whole amounts. The chain [decides](Self::judge_fractions).
-    pub fraction_doubt: Option<ImportError>,
     pub left_out: LeftOut,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
@@ -76,17 +74,6 @@ pub struct BooksFile {
 }
 
 impl BooksFile {
-    /// Refuses books whose `as_of` could be the fraction of each amount, unless the chain has about one of those at that block.
-    pub fn judge_fractions(&self, differences: &[Break]) -> Result<(), ImportError> {
-        let Some(doubt) = self.fraction_doubt.as_ref().filter(|_| self.assumed_unit.is_some()) else { return Ok(()) };
-        let far = differences.iter().filter(|row| unit::is_of_another_size(row)).map(|row| (&*row.fund, row.asset()));
-        let far = foldhash::HashSet::from_iter(far);
-        let is_far = |(fund, books): (&String, &FundBooks)| {
-            books.totals().all(|it| it.1.is_zero() || far.contains(&(fund.as_str(), it.0)))
-        };
-        if !far.is_empty() && self.books.funds.iter().all(is_far) { Err(doubt.clone()) } else { Ok(()) }
-    }
-
     /// Refuses the books if one of their `differences` is set aside on the strength of a unit that was only assumed.
     pub fn judge_set_aside(&self, differences: &[Break], lists: Lists) -> Result<(), ImportError> {
         let small = differences.iter().filter(|row| row.assessment.class.is_some_and(Class::is_small)).map(|row| {
@@ -176,7 +163,6 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
     let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
     let as_of_doubt = Split::in_every_row(readers.iter().map(|reader| &reader.split));
-    let fraction_doubt = Split::in_every_row(readers.iter().map(|reader| &reader.split_at_any_length));
     let mut digits = DigitsCheck { long: readers.iter().map(|reader| reader.long_amounts).sum(), ..Default::default() };
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
     for reader in readers {
@@ -202,7 +188,7 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let assumed_unit = shared.amounts.assumed_unit();
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
-    Ok(BooksFile { books, as_of, as_of_heading, as_of_doubt, fraction_doubt, left_out, assumed_unit, digits })
+    Ok(BooksFile { books, as_of, as_of_heading, as_of_doubt, left_out, assumed_unit, digits })
 }
 
 /// What all readers of a file must agree on.
@@ -228,7 +214,6 @@ struct Reader<'a> {
     /// How many have more digits than a spreadsheet keeps.
     long_amounts: usize,
     split: Split,
-    split_at_any_length: Split,
 }
 
 /// Whether `as_of` and the amount could be one number.
@@ -241,10 +226,12 @@ struct Split {
 }
 
 impl Split {
-    fn add(&mut self, line: u64, cells: &[Cell]) {
-        match cells.iter().find(|cell| cell.may_go_on.is_some()) {
-            Some(cell) if self.first.is_none() => self.first = cell.split().map(|cause| ImportError::at(line, cause)),
-            Some(_) => {}
+    fn add(&mut self, line: u64, refusal: impl FnOnce() -> Option<String>) {
+        if self.is_ruled_out {
+            return;
+        }
+        match refusal() {
+            Some(cause) => _ = self.first.get_or_insert(ImportError::at(line, cause)),
             None => self.is_ruled_out = true,
         }
     }
@@ -257,9 +244,9 @@ impl Split {
 
 impl<'a> Reader<'a> {
     fn new(shared: &'a Shared<'a>, lists: Lists<'a>) -> Self {
-        let (last_wallet, balances, totals, long_amounts, split, split_at_any_length) = Default::default();
+        let (last_wallet, balances, totals, long_amounts, split) = Default::default();
         let (funds, tokens) = (FundNames::new(lists), TokenNames::new(lists));
-        Self { shared, funds, tokens, last_wallet, balances, totals, long_amounts, split, split_at_any_length }
+        Self { shared, funds, tokens, last_wallet, balances, totals, long_amounts, split }
     }
 
     fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 8]) -> Result<(), String> + Send {
@@ -279,10 +266,7 @@ impl<'a> Reader<'a> {
             let (now, first) = (quoted(as_of.text), quoted(first));
             return Err(format!("as_of is {now} here and {first} above: a file holds the books of one moment"));
         }
-        self.split_at_any_length.add(line, &[amount]);
-        let amount =
-            Cell { may_go_on: amount.may_go_on.filter(|_| !self.shared.amounts.is_complete(amount)), ..amount };
-        self.split.add(line, &[amount, as_of]);
+        self.split.add(line, || self.shared.amounts.split(amount).or_else(|| as_of.split()));
         let number = self.shared.amounts.as_written(amount)?;
         let asset = Asset { token, token_id: token_id.token_id()? };
         let amount = self.shared.amounts.in_base_units(amount, &number, asset, &self.tokens)?;

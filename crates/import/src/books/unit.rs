@@ -52,11 +52,6 @@ pub(super) fn nearly_agrees(row: &Break) -> bool {
     is_telling(row.chain) && digits(row.difference) + TELLING_DIGITS <= digits(row.chain)
 }
 
-/// Whether the books have an amount that could have had a fraction, and is not even about as long as the chain's.
-pub(super) fn is_of_another_size(row: &Break) -> bool {
-    !row.books.is_zero() && row.label.decimals != Some(0) && digits(row.books).abs_diff(digits(row.chain)) > 1
-}
-
 fn digits(amount: Amount) -> usize {
     amount.max(-amount).to_string().len()
 }

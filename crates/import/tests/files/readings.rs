@@ -190,16 +190,33 @@ fn an_amount_with_a_bare_comma_passes_for_no_other_column() {
         "Yew,GOLD,0,123456",
         "Yew,GOLD,17,2534",
         "Yew,GOLD,17,2500\nYew,CASH,4000,2500",
+        "Yew,GOLD,0,9000\nYew,CASH,18409930591776,9000",
     ] {
         assert_eq!(doubt(rows), Some(Some(2)), "{rows}");
     }
-    for rows in ["Yew,GOLD,\"17\",25", "Yew,GOLD,\"1\",500", "Yew,GOLD,0,9000\nYew,CASH,18409930591776,9000"] {
+    for rows in ["Yew,GOLD,\"17\",25", "Yew,GOLD,\"1\",500", "Yew,GOLD,0,9000\nYew,CASH,1.5,9000"] {
         assert_eq!(doubt(rows), None, "{rows}");
     }
     for (unit, is_in_doubt) in [(Unit::Base, false), (Unit::Tokens, true)] {
         let file = books_with("fund,token,amount,as_of\nYew,GOLD,1,500\nYew,CASH,2000,500", &ignoring(""), Some(unit));
         assert_eq!(file.unwrap().as_of_doubt.is_some(), is_in_doubt);
     }
+}
+
+#[test]
+fn the_unit_is_asked_for_only_where_it_tells_a_decimal_comma_from_two_cells() {
+    let doubt = |file: &str, unit| books_with(file, &ignoring(""), unit).unwrap().as_of_doubt.map(|it| it.cause);
+    let file = |cells| format!("fund,token,amount,as_of\nYew,CASH,{cells}");
+    for cells in ["0,9000", "17,25", "1700,253", "1700000000,2534", "1700000000000000000000,7"] {
+        assert!(doubt(&file(cells), None).is_some_and(|it| it.ends_with("(--unit base)")), "{cells}");
+        assert_eq!(doubt(&file(cells), Some(Unit::Base)), None);
+        assert!(doubt(&file(cells), Some(Unit::Tokens)).is_some_and(|it| !it.contains("--unit")), "{cells}");
+        assert_eq!(doubt(&file(cells).replace(',', ";"), None), None);
+    }
+    for unit in [None, Some(Unit::Base)] {
+        assert!(doubt(&file("17,253"), unit).is_some_and(|it| !it.contains("--unit")));
+    }
+    assert_eq!(doubt(&file("1700000000,2026-12-31Z"), None), None);
 }
 
 /// Judges books of `GOLD` in several wallets against the chain's balance.

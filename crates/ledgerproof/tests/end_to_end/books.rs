@@ -65,8 +65,9 @@ async fn named_on_every_path(
 #[tokio::test(flavor = "multi_thread")]
 async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     let world = oak().await?;
-    let headed =
-        |heading: &str, as_of: &str| format!("fund,token,amount,{heading}\nOak I,CASH,2500000000,{as_of}").into_bytes();
+    let headed = |heading: &str, as_of: &str| {
+        format!("fund,token,amount,{heading}\nOak I,CASH,\"2500000000\",{as_of}").into_bytes()
+    };
     let dated = |as_of: &str| headed("as_of", as_of);
     let day = "select time::date - date '1899-12-30', replace(time::date::text, '-', '') from blocks where block = 200";
     let (serial, digits): (u64, String) = serde_json::from_value(world.client().rows(day).await?[0].take())?;
@@ -353,14 +354,17 @@ async fn sql_counts_no_row_of_a_wallet_that_the_fund_does_not_own() -> Result<()
 async fn the_fraction_of_a_long_amount_passes_for_no_block() -> Result<()> {
     let world = oak().await?;
     let books = |amount: &str| format!("fund,token,amount,as_of\nOak I,CASH,{amount},150").into_bytes();
-    for answer in on_every_path(&world, &books("1700000000000"), &[]).await? {
-        assert_refused(answer, "line 2: amount 1700000000000,150 may be one number");
+    // The chain has 2500000000.
+    for amount in ["1700000000000", "2500000007", "2500000000"] {
+        for answer in on_every_path(&world, &books(amount), &[]).await? {
+            assert_refused(answer, &format!("line 2: amount {amount},150 may be one number"));
+        }
     }
     for (amount, options) in [
         ("1700000000000", &["--unit", "base"][..]),
         ("1700000000000", &["--at", "150"]),
         ("\"1700000000000\"", &[]),
-        ("2500000007", &[]),
+        ("2500000007", &["--unit", "base"]),
     ] {
         let file = world.turn.site.write("books.csv", str::from_utf8(&books(amount))?)?;
         let reconciled = cli(&world.cluster.manifest, &[&["reconcile", text(&file)], options].concat()).await;

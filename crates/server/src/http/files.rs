@@ -143,7 +143,6 @@ impl FileParams {
         if self.exact_digits {
             file.digits = DigitsCheck::default();
         }
-        file.fraction_doubt.take_if(|_| ask.at.is_some());
         self.narrow(caller, ask, fund, &mut file.books.funds, &mut file.left_out).map(|()| file)
     }
 
@@ -335,7 +334,6 @@ pub async fn compare(
     if !result.breaks.is_empty() || !valuation.policy.is_exact() {
         result.assess((&as_of, &file.books), valuation, memory).await?;
         block_in_place(|| {
-            file.judge_fractions(&result.breaks)?;
             let unexplained = result.breaks.iter().filter(|row| row.assessment.class != Some(Class::Rounding));
             file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(unexplained.clone()))?;
             Ok::<_, ApiError>(file.digits.judge(unexplained)?)
