@@ -1,6 +1,6 @@
 //! The canonical chain: the generator's blocks, linked from the nearest checkpoint hash.
 
-use crate::{ForkKind, Profile, generator::Generator, state::StateFolder};
+use crate::{ForkKind, Profile, generator::Generator, profile::ExtraEvent, state::StateFolder};
 use anyhow::Result;
 use corvid::{B256, Block, CHECKPOINT_INTERVAL as GROUP, Chain, Checkpoint, Header, Height, Span};
 use ed25519_dalek::SigningKey;
@@ -30,12 +30,13 @@ pub struct Canon {
 impl Canon {
     pub fn open(profile: Profile, dir: &Path) -> Result<Self> {
         let generator = Generator::new(&profile)?;
-        let identity = Header::hash_content(&serde_json::to_vec(&(profile.canonical_keys(), &generator.extra_events))?);
-        let folder = StateFolder::new(dir, identity)?;
+        let folder = StateFolder::new(dir, identity(&profile, &generator.extra_events)?)?;
         let _lock = folder.lock()?;
         let secret = [profile.seed, profile.chain_id].map(u64::to_le_bytes);
+        // The built-in profiles once lacked `item_flows`. With one key, a cluster of theirs would see two signed histories.
+        let context = if profile.item_flows { "corvid checkpoint key v2" } else { "corvid checkpoint key v1" };
         let canon = Self {
-            key: SigningKey::from_bytes(&blake3::derive_key("corvid checkpoint key v1", secret.as_flattened())),
+            key: SigningKey::from_bytes(&blake3::derive_key(context, secret.as_flattened())),
             table: RwLock::new(folder.read_table()?),
             extending: Mutex::default(),
             headers: Cache::new(CACHED_GROUPS),
@@ -173,6 +174,11 @@ impl Canon {
     pub fn checkpoint(&self, height: Height) -> Checkpoint {
         self.sign(height, self.parent_of(height + 1))
     }
+}
+
+/// A hash of all that decides the canonical blocks.
+pub fn identity(profile: &Profile, extra_events: &[ExtraEvent]) -> Result<B256> {
+    Ok(Header::hash_content(&serde_json::to_vec(&(profile.canonical_keys(), extra_events))?))
 }
 
 /// The 64 blocks that end on the checkpoint at or above `height`.

@@ -17,7 +17,7 @@ pub use fault::{Fault, FaultKind};
 pub use fork::{ForkKind, MAX_FORK_DEPTH, ScheduledFork};
 pub use profile::{Bursts, Mix, Outsized, Profile};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use canon::Canon;
 use corvid::{B256, Block, Chain, Checkpoint, Height, Millis, Span};
 use std::{path::Path, sync::Arc};
@@ -36,6 +36,19 @@ impl Simulator {
         let profile = profile.checked()?;
         let fund_sizes = registry::fund_sizes(&profile)?.into();
         Ok(Self { canon: Arc::new(Canon::open(profile, state_dir.as_ref())?), fund_sizes, endpoint: 0 })
+    }
+
+    /// Opens the chain of `demo`, `brightmarsh` or a file. A folder keeps the chain that it was made with, although a
+    /// built-in profile has since gained `item_flows`.
+    pub fn load(name_or_path: impl AsRef<Path>, state_dir: impl AsRef<Path>) -> Result<Self> {
+        let (name, state_dir) = (name_or_path.as_ref(), state_dir.as_ref());
+        let profile = Profile::load(name).with_context(|| format!("cannot load the profile {}", name.display()))?;
+        let earlier = Profile { item_flows: false, ..profile.clone() };
+        let is_earlier = profile::built_in(name).is_some()
+            && state::StateFolder::new(state_dir, canon::identity(&earlier, &[])?)?
+                .read_table()
+                .is_ok_and(|table| !table.is_empty());
+        Self::open(if is_earlier { earlier } else { profile }, state_dir)
     }
 
     /// The replica that a fault's `endpoint` knows by this number. It is 0 unless set.
@@ -57,6 +70,20 @@ impl Simulator {
 
     pub fn chain(&self) -> Chain {
         self.canon.chain()
+    }
+
+    pub fn profile(&self) -> &Profile {
+        &self.canon.profile
+    }
+
+    /// The number of accounts, without those that are used once.
+    pub fn accounts(&self) -> u64 {
+        self.canon.profile.account_count()
+    }
+
+    /// The busiest account has rank 0.
+    pub fn account(&self, rank: u64) -> [u8; 20] {
+        self.canon.generator.population.address(generator::population::Role::Account, rank)
     }
 
     pub fn history_blocks(&self) -> u64 {

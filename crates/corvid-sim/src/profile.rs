@@ -8,6 +8,7 @@ use alloy_primitives::Bytes;
 use anyhow::{Context, Result, ensure};
 use corvid::{Address, B256, CHECKPOINT_INTERVAL, Height, body::MAX_TOPICS};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 /// The most events that each of density, `tip_events`, bursts and `outsized_blocks` may put in a block, so that
@@ -41,10 +42,14 @@ pub struct Profile {
     pub tip_events: (u64, u64),
     pub bursts: Option<Bursts>,
     pub mix: Mix,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub item_flows: bool,
     pub silent_share: f64,
     pub contracts: Option<u64>,
     pub contract_skew: f64,
     pub accounts: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub events_per_account: Option<NonZeroU64>,
     pub account_skew: f64,
     pub hot_accounts: u64,
     pub hot_share: f64,
@@ -146,10 +151,12 @@ impl Default for Profile {
             tip_events: (2000, 6000),
             bursts: None,
             mix: Mix::default(),
+            item_flows: false,
             silent_share: 0.3,
             contracts: None,
             contract_skew: 1.0,
             accounts: None,
+            events_per_account: None,
             account_skew: 0.7,
             hot_accounts: 8,
             hot_share: 0.1,
@@ -167,14 +174,20 @@ impl Default for Profile {
     }
 }
 
+pub(crate) fn built_in(name: &Path) -> Option<&'static str> {
+    match name.to_str()? {
+        "demo" => Some(include_str!("../profiles/demo.toml")),
+        "brightmarsh" => Some(include_str!("../profiles/brightmarsh.toml")),
+        _ => None,
+    }
+}
+
 impl Profile {
     /// Loads `demo`, `brightmarsh` or a file, whose `extra_events` is relative to its own folder.
     pub fn load(name_or_path: impl AsRef<Path>) -> Result<Self> {
         let path = name_or_path.as_ref();
-        match path.to_str() {
-            Some("demo") => return Self::parse(include_str!("../profiles/demo.toml")),
-            Some("brightmarsh") => return Self::parse(include_str!("../profiles/brightmarsh.toml")),
-            _ => {}
+        if let Some(text) = built_in(path) {
+            return Self::parse(text);
         }
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("profile {} is not demo, brightmarsh or a readable file", path.display()))?;
@@ -251,6 +264,10 @@ impl Profile {
         ] {
             ensure!((0.0..=most).contains(&value), "{key} must be from 0 to {most}");
         }
+        ensure!(
+            self.accounts.is_none() || self.events_per_account.is_none(),
+            "give accounts or events_per_account, and not both"
+        );
         ensure!(self.funds <= MAX_FUNDS, "funds must be at most {MAX_FUNDS}");
         for (key, value, most) in [
             ("contracts", self.contract_count(), MAX_POPULATION),
@@ -285,7 +302,8 @@ impl Profile {
     }
 
     pub(crate) fn account_count(&self) -> u64 {
-        self.accounts.unwrap_or((self.history_events / 30).clamp(20_000, 200_000_000))
+        let by_density = self.events_per_account.map(|events| self.history_events / events);
+        self.accounts.or(by_density).unwrap_or((self.history_events / 30).clamp(20_000, 200_000_000))
     }
 
     pub(crate) fn largest_fund_wallets(&self) -> u64 {

@@ -19,6 +19,8 @@ pub enum Stream {
     Funds,
     Forks,
     Faults,
+    Items,
+    Batches,
 }
 
 impl Rng {

@@ -48,11 +48,31 @@ fn assert_within(name: &str, value: f64, range: std::ops::Range<f64>) {
 /// A change here makes stored tables stale, so the number in the table file's first line must change with it.
 #[test]
 fn golden_hashes_pin_the_bytes() {
-    let simulator = Simulator::open(Profile::load("demo").unwrap(), tempfile::tempdir().unwrap()).unwrap();
-    let funds = Header::hash_content(simulator.funds_csv().as_bytes());
-    let seen = [simulator.chain().key, simulator.checkpoint(12_799).hash, simulator.checkpoint(12_927).hash, funds];
+    let seen = |simulator: Simulator| {
+        let funds = Header::hash_content(simulator.funds_csv().as_bytes());
+        [simulator.chain().key, simulator.checkpoint(12_799).hash, simulator.checkpoint(12_927).hash, funds]
+            .map(|hash| hash.to_string())
+    };
     assert_eq!(
-        seen.map(|hash| hash.to_string()),
+        seen(Simulator::load("demo", tempfile::tempdir().unwrap()).unwrap()),
+        [
+            "0xa6c759d6901769d75787398df269f672a80a6278fbd6eb78d3cab19aeffec6a1",
+            "0xafa4d53b894a73a77c134f1328a52458a00afec74bf1cde1dce136137e6b9db2",
+            "0x91dbcd77ec1a717b58f20e54053759e7f773aee302fd9b22968179f2f21dc93b",
+            "0x5d67c8490439259447840d130107f01b12db5cecd96990aae8ef0782a10a0410"
+        ]
+    );
+
+    // The demo's folder as 0.6.0 made it keeps its chain.
+    let dir = tempfile::tempdir().unwrap();
+    Simulator::open(Profile { item_flows: false, ..Profile::load("demo").unwrap() }, &dir).unwrap();
+    let table = std::fs::read(dir.path().join("checkpoints.bin")).unwrap();
+    assert_eq!(
+        B256::from_slice(&table[32..64]).to_string(),
+        "0xd58981f518ca71b0b314faa284fb8661a884a159cbf2dd080565acfd0e7e8362"
+    );
+    assert_eq!(
+        seen(Simulator::load("demo", &dir).unwrap()),
         [
             "0x7fa56efe5ecc596c0d5cb9a91813e51b391957d8073055200711c6a592965da8",
             "0xf82ce062f064b2ca8c4fdac30ad4746a9a6d18956f7acfe6580f8cc75f721fe2",
@@ -111,6 +131,67 @@ fn no_balance_is_ever_negative_or_over_256_bits() {
             }
         }
         assert!(balances.len() > 100);
+    }
+}
+
+/// Contract and ID, sender, recipient and amount, of the well-formed ERC-721 and ERC-1155 transfers.
+fn item_transfers(blocks: &[Block]) -> Vec<((Address, B256), B256, B256, U256)> {
+    let [single, batch] =
+        ["Transfer(address,address,uint256)", "TransferBatch(address,address,address,uint256[],uint256[])"]
+            .map(|signature| keccak256(signature).0);
+    let mut moved = Vec::new();
+    for event in events(blocks) {
+        let (words, item) = (event.data.as_chunks::<32>().0, |id: &[u8; 32]| (event.contract.into(), id.into()));
+        match event.topics {
+            [first, from, to, id] if *first == single => moved.push((item(id), from.into(), to.into(), U256::ONE)),
+            [first, _, from, to] if *first == batch && words.len() > 4 => {
+                let (ids, amounts) = words[2..].split_at(words.len() / 2 - 1);
+                let pairs = ids.iter().zip(amounts).skip(1);
+                moved
+                    .extend(pairs.map(|(id, amount)| (item(id), from.into(), to.into(), U256::from_be_bytes(*amount))));
+            }
+            _ => {}
+        }
+    }
+    moved
+}
+
+#[test]
+fn with_item_flows_each_item_is_minted_and_then_moved_only_by_its_holder() {
+    let only_items = "history_events = 9000\nhistory_blocks = 64\nmix = {transfers = 0, approvals = 0, swaps = 0}";
+    for profile in [UNEVEN, "seed = 1\nhistory_events = 900000\nhistory_blocks = 2048", only_items] {
+        let simulator = open(&format!("item_flows = true\n{profile}")).unwrap();
+        let blocks: Vec<_> = simulator.blocks(Span::new(0, simulator.history_blocks() + 20)).collect();
+        let (moved, mut balances) = (item_transfers(&blocks), HashMap::<_, U256>::new());
+        for &(item, sender, recipient, amount) in &moved {
+            if !sender.is_zero() {
+                let balance = balances.entry((item, sender)).or_default();
+                *balance = balance.checked_sub(amount).expect("an overdraft");
+            }
+            *balances.entry((item, recipient)).or_default() += amount;
+        }
+        let netted = balances.values().filter(|balance| balance.is_zero()).count();
+        assert_within("balances that net out", netted as f64 / balances.len() as f64, 0.4..0.8);
+
+        let mut minted = HashSet::new();
+        for mint in events(&blocks).filter(|it| it.topics.len() == 4 && it.data.is_empty() && it.topics[1] == [0; 32]) {
+            assert!(minted.insert((mint.contract, mint.topics[3])), "an ERC-721 item is minted twice");
+        }
+        assert!(minted.len() > 100);
+    }
+}
+
+#[test]
+fn item_flows_keep_the_mix() {
+    let counts = |item_flows| {
+        let blocks = history(&open(&format!("history_events = 900000\nitem_flows = {item_flows}")).unwrap());
+        let mut counts = HashMap::<_, f64>::new();
+        events(&blocks).for_each(|it| *counts.entry((it.topics.first().copied(), it.topics.len())).or_default() += 1.0);
+        counts
+    };
+    let with = counts(true);
+    for (kind, count) in counts(false).into_iter().filter(|(_, count)| *count > 4000.0) {
+        assert_within("a kind's count against that without flows", with[&kind] / count, 0.93..1.07);
     }
 }
 
@@ -231,6 +312,8 @@ fn a_bad_profile_is_refused_with_its_key() {
         ("history_end = '2026'", "history_end"),
         ("history_days = 99999", "history_days"),
         ("accounts = 100", "accounts"),
+        ("events_per_account = 0", "events_per_account"),
+        ("events_per_account = 9\naccounts = 90000", "events_per_account"),
         ("faults = [{kind = 'behind'}]", "blocks"),
     ] {
         let error = format!("{:#}", open(profile).err().unwrap());

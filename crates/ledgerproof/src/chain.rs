@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use corvid::B256;
-use corvid_sim::{Profile, Simulator};
+use corvid_sim::Simulator;
 use serde::Serialize;
 use std::fs;
 use std::net::SocketAddr;
@@ -52,13 +52,13 @@ impl Corvid {
     pub fn run(self) -> Result<()> {
         match self {
             Corvid::Describe(Location { profile, dir }) => {
-                let description = describe(&open(&profile, &dir)?, &dir)?;
+                let description = describe(&Simulator::load(&profile, &dir)?, &dir)?;
                 println!("{}", serde_json::to_string_pretty(&description)?);
                 Ok(())
             }
             Corvid::Serve { chain, listen, endpoint, start_time_ms } => {
                 runtime::become_server()?;
-                let simulator = open(&chain.profile, &chain.dir)?.as_endpoint(endpoint);
+                let simulator = Simulator::load(&chain.profile, &chain.dir)?.as_endpoint(endpoint);
                 start_time_ms.map_or(Ok(()), |time| simulator.start_at(time))?;
                 runtime::block_on(runtime::cores(), async {
                     let listener = runtime::listen(listen)?;
@@ -69,11 +69,6 @@ impl Corvid {
             }
         }
     }
-}
-
-pub fn open(profile: &str, dir: &Path) -> Result<Simulator> {
-    let profile = Profile::load(profile).with_context(|| format!("cannot load the profile {profile}"))?;
-    Simulator::open(profile, dir)
 }
 
 /// Writes the chain's registries into `dir`.

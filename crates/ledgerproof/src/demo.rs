@@ -4,6 +4,7 @@ use crate::signer;
 use anyhow::{Context, Result, bail, ensure};
 use cli::{Call, Client, follow};
 use corvid::{Chain, ChainKind};
+use corvid_sim::Simulator;
 use serde::{Deserialize, Serialize};
 use setup::archiving::{self, Choice};
 use setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
@@ -115,7 +116,7 @@ impl Demo {
             return Ok((key.chain(), ChainKind::Ethereum(key.rule()), Registries::default()));
         }
         eprintln!("Preparing the chain...");
-        let about = crate::chain::describe(&crate::chain::open(profile, &dir.join("corvid"))?, &self.dir)?;
+        let about = crate::chain::describe(&Simulator::load(profile, dir.join("corvid"))?, &self.dir)?;
         let (funds, tokens) = (Some(about.funds_csv), Some(about.tokens_csv));
         let registries = Registries { funds, tokens, abis: about.abis, ..Registries::default() };
         Ok((Chain { id: about.chain_id, key: about.chain_key }, ChainKind::Corvid, registries))
@@ -134,7 +135,7 @@ impl Demo {
         settings.profile = self.profile()?.unwrap_or(settings.profile);
         let is_same_chain = match settings.finality_rpcs[..] {
             [] if !self.rpcs.is_empty() => false,
-            [] => crate::chain::open(&settings.profile, &dir.join("corvid"))?.chain().key == settings.cluster.chain_key,
+            [] => Simulator::load(&settings.profile, dir.join("corvid"))?.chain().key == settings.cluster.chain_key,
             _ => self.profile.is_none(),
         };
         ensure!(is_same_chain, "{} holds another chain: use another --dir", self.dir.display());

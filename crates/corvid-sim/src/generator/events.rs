@@ -3,7 +3,7 @@
 use super::{
     Generator,
     abi::Known,
-    flows::{self, Transfer},
+    flows::{self, ItemTransfer, Transfer},
     population::{Account, Role},
     word,
     writer::Writer,
@@ -15,6 +15,8 @@ type Word = [u8; 32];
 
 /// Signatures without an ABI that the chain's applications share.
 const UNKNOWN_SIGNATURES: u64 = 200;
+/// The share of `mix.dynamic` that is `TransferBatch`.
+pub const BATCH_SHARE: f64 = 5.0 / 8.0;
 const AWKWARD_NAMES: [&[u8]; 6] = [
     b"nul\0inside",
     b"\xff\xfenot utf-8\xc3",
@@ -46,6 +48,27 @@ fn with_bytes(head: &[Word], bytes: &[u8]) -> Vec<u8> {
     [head.as_flattened(), &word(bytes.len() as u128), bytes, &[0; 32][..bytes.len().wrapping_neg() % 32]].concat()
 }
 
+#[inline]
+fn party(account: Option<Account>) -> Word {
+    account.map_or([0; 32], Account::padded)
+}
+
+fn has_hashes_for_ids(contract: u64) -> bool {
+    contract % 8 == 7
+}
+
+/// The IDs and amounts of a `TransferBatch`. Each amount is lowered by `kept`, but not below 1.
+fn batch(rng: &mut Rng, kept: u64) -> Vec<Word> {
+    let length = 1 + rng.word().trailing_zeros() as u128 * 2;
+    let mut data = Vec::with_capacity(4 + 2 * length as usize);
+    data.extend([word(64), word(96 + 32 * length)]);
+    for (bound, less) in [(5000, 0), (10, kept)] {
+        data.push(word(length));
+        data.extend((0..length).map(|_| word(u128::from(rng.below(bound).saturating_sub(less)) + 1)));
+    }
+    data
+}
+
 impl Emitter<'_> {
     #[inline]
     fn signature(&self, event: Known) -> Word {
@@ -75,9 +98,25 @@ impl Emitter<'_> {
 
     #[inline]
     pub fn transfer(&mut self, transfer: &Transfer) {
-        let padded = |account: Option<Account>| account.map_or([0; 32], Account::padded);
-        let topics = [self.signature(Known::Transfer), padded(transfer.sender), padded(transfer.recipient)];
+        let topics = [self.signature(Known::Transfer), party(transfer.sender), party(transfer.recipient)];
         self.out.event(&transfer.token, &topics, &transfer.amount);
+    }
+
+    pub fn item_transfer(&mut self, mut hop: ItemTransfer) {
+        let id = if has_hashes_for_ids(hop.contract) { hop.rng.bytes() } else { word(hop.serial.into()) };
+        let topics = [self.signature(Known::NftTransfer), party(hop.sender), party(hop.recipient), id];
+        self.out.event(&self.generator.population.address(Role::Collection, hop.contract), &topics, &[]);
+    }
+
+    /// Every third hop leaves one of each item behind, if it has more.
+    pub fn batch_transfer(&mut self, mut hop: ItemTransfer) {
+        let data = batch(&mut hop.rng, hop.index / 3);
+        let topics = [self.signature(Known::TransferBatch), self.router(), party(hop.sender), party(hop.recipient)];
+        self.out.event(
+            &self.generator.population.address(Role::Application, hop.contract),
+            &topics,
+            data.as_flattened(),
+        );
     }
 
     /// Writes from one to `room` events that are not hops of a flow, and returns how many.
@@ -98,7 +137,8 @@ impl Emitter<'_> {
 
     fn nft_transfer(&mut self) {
         let sender = if self.rng.below(3) == 0 { [0; 32] } else { self.account() };
-        let id = if self.contract % 8 == 7 { self.rng.bytes() } else { word(self.rng.below(100_000).into()) };
+        let id =
+            if has_hashes_for_ids(self.contract) { self.rng.bytes() } else { word(self.rng.below(100_000).into()) };
         self.put(Role::Collection, &[self.signature(Known::NftTransfer), sender, self.origin, id], &[]);
     }
 
@@ -136,20 +176,16 @@ impl Emitter<'_> {
     }
 
     fn dynamic(&mut self) {
-        match self.rng.below(8) {
+        // With `item_flows`, batches are hops and are not drawn here.
+        let kind = if self.generator.item_flows { [0, 6, 7][self.rng.below(3) as usize] } else { self.rng.below(8) };
+        match kind {
             0 => {
                 let letters = self.rng.bytes::<16>().map(|byte| b'a' + byte % 26);
                 let length = 3 + self.rng.below(14) as usize;
                 self.name_registered(&letters[..length]);
             }
             1..6 => {
-                let length = 1 + self.rng.word().trailing_zeros() as u128 * 2;
-                let mut data = Vec::with_capacity(4 + 2 * length as usize);
-                data.extend([word(64), word(96 + 32 * length)]);
-                for bound in [5000, 10] {
-                    data.push(word(length));
-                    data.extend((0..length).map(|_| word(u128::from(self.rng.below(bound)) + 1)));
-                }
+                let data = batch(&mut self.rng, 0);
                 let topics = [self.signature(Known::TransferBatch), self.router(), self.origin, self.account()];
                 self.put(Role::Application, &topics, data.as_flattened());
             }

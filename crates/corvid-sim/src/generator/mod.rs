@@ -10,14 +10,14 @@ mod shape;
 mod writer;
 
 use crate::{
-    Profile,
+    Mix, Profile,
     fork::ForkKind,
     profile::ExtraEvent,
     random::{Rng, Stream, fraction, scale},
 };
 use anyhow::Result;
 use corvid::{Block, Header, Height};
-use events::Emitter;
+use events::{BATCH_SHARE, Emitter};
 use flows::Flows;
 use population::Population;
 use shape::Shape;
@@ -28,11 +28,14 @@ pub struct Generator {
     pub shape: Shape,
     pub population: Population,
     pub extra_events: Vec<ExtraEvent>,
-    flows: Flows,
+    /// Of tokens, of single items and of batches.
+    flows: [Flows; 3],
+    item_flows: bool,
     counts: Rng,
     events: Rng,
     silent_share: f64,
-    transfer_fraction: u64,
+    /// The fraction of the events that are hops of each of `flows`, among those that the ones before it leave.
+    hop_fractions: [u64; 3],
     /// Where each of [`crate::profile::Mix::others`] but the last ends among random words.
     mix: [u64; 6],
     signatures: [[u8; 32]; 9],
@@ -59,21 +62,36 @@ fn transaction_size(rng: &mut Rng) -> u64 {
     least + rng.below(spread)
 }
 
+/// How many of the chain's first `events` are hops of each kind of flow.
+fn hops_among(mut events: u64, fractions: [u64; 3]) -> [u64; 3] {
+    fractions.map(|fraction| {
+        let hops = scale(fraction, events);
+        events -= hops;
+        hops
+    })
+}
+
 impl Generator {
     pub fn new(profile: &Profile) -> Result<Self> {
-        let others = profile.mix.others();
-        let share_up_to = |kind: usize| others[..=kind].iter().sum::<f64>() / others.iter().sum::<f64>();
-        let transfer_fraction = fraction(profile.mix.transfers / profile.mix.total());
+        let Mix { transfers, nft_transfers, dynamic, .. } = profile.mix;
+        let [items, batches] = if profile.item_flows { [nft_transfers, dynamic * BATCH_SHARE] } else { [0.0; 2] };
+        let others = Mix { nft_transfers: nft_transfers - items, dynamic: dynamic - batches, ..profile.mix }.others();
+        let rest = others.iter().sum::<f64>();
+        let hop_fractions =
+            [transfers / profile.mix.total(), items / (items + batches + rest), batches / (batches + rest)]
+                .map(fraction);
+        let share_up_to = |kind: usize| others[..=kind].iter().sum::<f64>() / rest;
         Ok(Self {
             chain_id: profile.chain_id,
             shape: Shape::new(profile)?,
             population: Population::new(profile),
             extra_events: profile.read_extra_events()?,
-            flows: Flows::new(profile.seed, scale(transfer_fraction, profile.history_events)),
+            flows: Flows::of_each_kind(profile.seed, hops_among(profile.history_events, hop_fractions)),
+            item_flows: profile.item_flows,
             counts: Rng::new(profile.seed, Stream::Counts),
             events: Rng::new(profile.seed, Stream::Events),
             silent_share: profile.silent_share,
-            transfer_fraction,
+            hop_fractions,
             mix: std::array::from_fn(|kind| fraction(share_up_to(kind))),
             signatures: abi::signatures(),
         })
@@ -95,7 +113,7 @@ impl Generator {
     /// The block that a doomed branch has at `height`. It is a millisecond late, so that even an empty one differs.
     pub fn doomed(&self, height: Height, kind: ForkKind) -> Block {
         let (counts, salt) = (self.counts.at(height), kind as u64);
-        let (events, flows) = (self.events.at(height).at(salt), self.flows.salted(salt));
+        let (events, flows) = (self.events.at(height).at(salt), self.flows.map(|flows| flows.salted(salt)));
         let writer = match kind {
             ForkKind::Fresh | ForkKind::Comeback => self.write(height, counts.at(salt), events, flows),
             ForkKind::SameCounts => self.write(height, counts, events, flows),
@@ -120,10 +138,10 @@ impl Generator {
         out
     }
 
-    fn write(&self, height: Height, mut counts: Rng, rng: Rng, flows: Flows) -> Writer {
+    fn write(&self, height: Height, mut counts: Rng, rng: Rng, flows: [Flows; 3]) -> Writer {
         let numbers = self.shape.events(height);
         let mut left = numbers.end - numbers.start;
-        let [mut next_transfer, end_transfer] = [numbers.start, numbers.end].map(|n| scale(self.transfer_fraction, n));
+        let [mut next, end] = [numbers.start, numbers.end].map(|events| hops_among(events, self.hop_fractions));
         let mut emitter =
             Emitter { generator: self, rng, out: Writer::new(left as usize), contract: 0, origin: [0; 32] };
         loop {
@@ -138,15 +156,23 @@ impl Generator {
             emitter.contract = self.population.contracts.rank(emitter.rng.word());
             emitter.origin = self.population.account(emitter.contract, &mut emitter.rng).padded();
             while left > left_after {
-                // Selection sampling places exactly this block's transfers. Skipping one would break its flow.
-                let transfers_left = end_transfer - next_transfer;
-                if emitter.rng.below(left) < transfers_left {
-                    emitter.transfer(&flows.transfer(next_transfer, &self.population));
-                    next_transfer += 1;
-                    left -= 1;
-                } else {
-                    left -= emitter.other((left - left_after).min(left - transfers_left));
+                // Selection sampling places exactly this block's hops. Skipping one would break its flow.
+                let tokens = end[0] - next[0];
+                let items = tokens + end[1] - next[1];
+                let hops = items + end[2] - next[2];
+                let draw = emitter.rng.below(left);
+                if draw >= hops {
+                    left -= emitter.other((left - left_after).min(left - hops));
+                    continue;
                 }
+                let kind = usize::from(draw >= tokens) + usize::from(draw >= items);
+                match kind {
+                    0 => emitter.transfer(&flows[0].transfer(next[0], &self.population)),
+                    1 => emitter.item_transfer(flows[1].item_transfer(next[1], &self.population)),
+                    _ => emitter.batch_transfer(flows[2].item_transfer(next[2], &self.population)),
+                }
+                next[kind] += 1;
+                left -= 1;
             }
         }
         let first_extra = self.extra_events.partition_point(|event| event.block < height);
