@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .basics import Json
+from .negative import count_negative
 from .package import unchecked_starts
 from .reconciled import doubts
 from .superseded import false_ether, superseded
@@ -45,7 +46,9 @@ def warnings(document: Json) -> dict[str, int]:
     report = document.get("report", {})
     other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
     has_unread = any(listed["rule"] == "unread" for listed in report.get("token_rules", []))
+    negative = count_negative(report, document["bound"]["block"]) if report else 0
     counts = {
+        "negative balances, which show that events are missing or misread": negative,
         "funds that it names and does not certify": len(other_funds),
         "wallets that several funds own at once": len(report.get("shared_wallets", [])),
         "tokens' events that are in no balance, or are counted by a guess": report.get("unexplained", {}).get(

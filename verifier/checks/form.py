@@ -62,7 +62,7 @@ def mark(value: object) -> bool:
 
 
 ITEM = {"token_id": unsigned(256)}
-LABEL = ITEM | {"symbol": STRING, "decimals": below(256), "undecoded": mark, "unexplained": mark}
+LABEL = ITEM | {"symbol": STRING, "decimals": below(256), "undecoded": mark, "unexplained": mark, "negative": mark}
 
 
 def rows(amounts: str, optional: dict[str, Form] | None = None, /, **others: Form) -> Form:
@@ -186,6 +186,7 @@ PARTS = {
             "counts_items": mark,
             "omits_ether_logs": mark,
             "comparison_version": NUMBER,
+            "negative_balances": positive,
             "shared_wallets": array(record(wallet=ADDRESS, funds=array(STRING), other_funds=NUMBER)),
         },
         funds_version=NUMBER,
@@ -199,7 +200,7 @@ PARTS = {
 }
 FILE = record(
     PARTS | {"finality": record(ethereum=record(quorum=below(256), signature=SIGNATURE))},
-    format=text("ledgerproof-evidence-v[123]"),
+    format=text("ledgerproof-evidence-v[1234]"),
     chain_id=unsigned(64),
     chain_key=HASH,
     cluster_key=HASH,
@@ -217,8 +218,15 @@ def needs_v2(document: Json) -> bool:
     return "package" in document or "counts_items" in report or has_item or is_matched
 
 
+def needs_v4(report: Json) -> bool:
+    """Whether it has a member that the third format lacks."""
+    return "negative_balances" in report
+
+
 def needed_format(document: Json) -> str:
     """The first that has all of its members."""
+    if needs_v4(document.get("report", {})):
+        return "v4"
     of_v3 = {"report": {"comparison_version", "omits_ether_logs"}, "package": {"from_block", "after_ms"}}
     if "extension" in document or any(names.intersection(document.get(part, ())) for part, names in of_v3.items()):
         return "v3"

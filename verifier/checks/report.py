@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from .basics import Json, digest, raw, require
+from .negative import check_negative
 from .reconciled import check_comparison_version, check_materiality, check_transactions
 
 
@@ -55,3 +56,4 @@ def check_report(report: Json, block: int) -> None:
         require(answer["from_block"] <= block, "the statement starts after its bound")
         adds_up = all(total(row, "opening in joined") == total(row, "out left closing") for row in lines)
         require(adds_up, "a row does not add up")
+    check_negative(report, block)

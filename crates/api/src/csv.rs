@@ -1,7 +1,7 @@
 //! CSV that names its bound and is safe to open in a spreadsheet.
 
 use bytes::Bytes;
-use ledger::Stamp;
+use ledger::{Stamp, warning};
 use std::borrow::Cow;
 
 /// Where a spreadsheet may start a new cell or row, whatever the file's own delimiter is.
@@ -58,9 +58,9 @@ fn heading(bound: Stamp, part: &str) -> String {
     let standing = if bound.certified { "certified" } else { "provisional" };
     let block =
         bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
-    let coin = if bound.lacks_native_coin { "; without the native coin" } else { "" };
+    let warnings = String::from_iter(warning::of_bound(&bound).iter().map(|it| format!("; {}", it.briefly())));
     format!(
-        "{standing} at {block} (funds version {}; decoder version {}{part}{coin}) [{}]",
+        "{standing} at {block} (funds version {}; decoder version {}{part}{warnings}) [{}]",
         bound.funds_version,
         bound.decoder_version,
         bound.pins()

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 pub const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount balance symbol sender recipient \
-    tx_hash token_id time whole_amount whole_balance wallet_count wallets";
-pub const WALLET_COLUMNS: &str = "wallet token symbol whole_amount amount decimals undecoded unexplained token_id";
+    tx_hash token_id time whole_amount whole_balance wallet_count wallets negative movement_id";
+pub const WALLET_COLUMNS: &str =
+    "wallet token symbol whole_amount amount decimals undecoded unexplained token_id negative";
 
 /// What a list in pages is narrowed to.
 #[derive(Default, PartialEq, Serialize, Deserialize)]

@@ -223,13 +223,12 @@ impl Ask {
                     format,
                     &reply,
                     "holdings",
-                    "token amount symbol decimals undecoded unexplained token_id",
+                    "token amount symbol decimals undecoded unexplained token_id negative",
                 )?;
             }
             Ask::Statement { subject, after, movements: false, every, only, bound } => {
                 let call = only.add_to(bound.add_to(subject.add_to(Call::get("statement")))).with("after", after);
-                let columns =
-                    "token opening in out joined left closing internal symbol decimals undecoded unexplained token_id";
+                let columns = "token opening in out joined left closing internal symbol decimals undecoded unexplained token_id negative";
                 print_answer(format, &client.json(&call.with("every", every)).await?, "lines", columns)?;
             }
             Ask::Statement { subject, after, movements: true, only, bound, .. } => {
@@ -298,14 +297,14 @@ fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
     };
     let Written { columns, rows } = serde_json::from_slice(answer)?;
     let rows = rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect::<Result<_, _>>()?;
-    let note = bound_note(&serde_json::from_slice(answer)?, uncertified);
-    Ok(writeln!(std::io::stdout(), "{}{note}", table(&Rows { columns, rows }))?)
+    let reply = serde_json::from_slice(answer)?;
+    writeln!(std::io::stdout(), "{}{}", table(&Rows { columns, rows }), bound_note(&reply, uncertified))?;
+    Format::Table.warn(&reply)
 }
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
     let dates = if reply["intervals"].is_array() { "as_of block " } else { "" };
-    format.print(reply, &Rows::pick(&reply[list], &format!("{dates}{columns}")))?;
-    format.remark_on(&serde::Deserialize::deserialize(reply)?)
+    format.print(reply, &Rows::pick(&reply[list], &format!("{dates}{columns}")))
 }
 
 /// Anyone can send a wallet a token that gives no balance, so that fails the command only if the token `is_named`.

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use api::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::Warnings;
+use ledger::{Stamp, warning};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,7 +16,7 @@ use std::io::Write;
 const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
 /// For reading on a screen, what matters most comes first.
 const SHOWN_MOVEMENT_COLUMNS: &str = "time block tx_index event_index kind symbol whole_amount whole_balance \
-    token amount balance sender recipient tx_hash token_id wallet_count wallets";
+    negative token amount balance sender recipient tx_hash token_id wallet_count wallets movement_id";
 const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
 const GROUP_COLUMNS: &str = "token symbol event cause rule events funds first_block last_block topic0";
 
@@ -57,13 +58,15 @@ async fn print_marked(
     });
     let mut reply = read(format, pages, list, columns).await?;
     (reply["undecoded"], reply["unexplained"]) = (json!(warnings.undecoded), json!(warnings.unexplained));
-    print_unless_csv(format, &reply, list, columns)?;
-    format.remark_on(&warnings)
+    reply["negative_balances"] = warnings.negative_balances.into();
+    let of_bound = warning::of_bound(&Stamp::deserialize(&reply)?);
+    reply["warnings"] = warning::lines(of_bound.into_iter().chain(warnings.list())).into();
+    finish(format, &reply, list, columns)
 }
 
 pub async fn unexplained(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
     let reply = read(format, cursor_pages(client, &["unexplained"], question), "events", EVENT_COLUMNS).await?;
-    print_unless_csv(format, &reply, "events", EVENT_COLUMNS)
+    finish(format, &reply, "events", EVENT_COLUMNS)
 }
 
 pub async fn summary(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
@@ -93,8 +96,9 @@ async fn read(format: Format, pages: impl Stream<Item = Result<Value>>, list: &s
     if format == Format::Csv { write_csv(pages, list, columns).await } else { joined(pages, list).await }
 }
 
-fn print_unless_csv(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
-    if format == Format::Csv { Ok(()) } else { format.print(reply, &Rows::pick(&reply[list], columns)) }
+/// The rows of a CSV file have been written by now.
+fn finish(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
+    if format == Format::Csv { format.warn(reply) } else { format.print(reply, &Rows::pick(&reply[list], columns)) }
 }
 
 fn cursor_pages(

@@ -3,7 +3,6 @@
 use anyhow::{Result, ensure};
 use api::rows::{Rows, names_bound, text};
 use comfy_table::{CellAlignment, Table, presets};
-use holdings::{Undecoded, Unexplained, Warnings};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
@@ -12,7 +11,6 @@ pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
 pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
 
-const LACKS_NATIVE_COIN: &str = "\nThis leaves out the native coin, which has no events: see `ledgerproof balances`";
 const OMITS_ITEMS: &str = "\nThis leaves out ERC-721 and ERC-1155 items";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -36,28 +34,32 @@ pub fn table(rows: &Rows) -> Table {
     table
 }
 
-/// On a screen, the column `token_id` stands beside `token`, and is left out if it is empty. A file's columns never move.
-fn with_ids_in_sight(Rows { columns, rows }: &Rows) -> Option<Rows> {
+/// On a screen, the column `token_id` stands beside `token`. It and `negative` are left out if they are empty. A file's
+/// columns never move.
+fn for_screen(Rows { columns, rows }: &Rows) -> Rows {
     let [token, id] = ["token", "token_id"].map(|name| columns.iter().position(|column| column == name));
-    let (token, id) = token.zip(id).filter(|(token, id)| token < id)?;
-    let mut order = Vec::from_iter((0..columns.len()).filter(|&nth| nth != id));
-    if rows.iter().any(|row| !row[id].is_null()) {
+    let moved = token.zip(id).filter(|(token, id)| token < id);
+    let is_used = |nth: usize| rows.iter().any(|row| !row[nth].is_null());
+    let stays = |&nth: &usize| moved.is_none_or(|(_, id)| nth != id) && (columns[nth] != "negative" || is_used(nth));
+    let mut order = Vec::from_iter((0..columns.len()).filter(stays));
+    if let Some((token, id)) = moved.filter(|&(_, id)| is_used(id)) {
         order.insert(token + 1, id);
     }
     let rows = rows.iter().map(|row| order.iter().map(|&nth| row[nth].clone()).collect()).collect();
-    Some(Rows { columns: order.iter().map(|&nth| columns[nth].clone()).collect(), rows })
+    Rows { columns: order.iter().map(|&nth| columns[nth].clone()).collect(), rows }
 }
 
 impl Format {
-    /// Prints `rows`, with the bound if `reply` names one; or, as JSON, all of `reply`.
+    /// Prints `rows`, with the bound and the warnings of `reply`; or, as JSON, all of `reply`.
     pub fn print(self, reply: &Value, rows: &Rows) -> Result<()> {
+        self.print_unwarned(reply, rows)?;
+        self.warn(reply)
+    }
+
+    /// For a caller that shows the warnings later.
+    pub fn print_unwarned(self, reply: &Value, rows: &Rows) -> Result<()> {
         match self {
-            Format::Table => Ok(writeln!(
-                stdout(),
-                "{}{}",
-                table(with_ids_in_sight(rows).as_ref().unwrap_or(rows)),
-                bound_note(reply, PROVISIONAL)
-            )?),
+            Format::Table => Ok(writeln!(stdout(), "{}{}", table(&for_screen(rows)), bound_note(reply, PROVISIONAL))?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
             Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
             Format::Parquet => self.check_printable(),
@@ -69,35 +71,18 @@ impl Format {
         Ok(())
     }
 
-    /// Warns of events that are in no balance, if there are any. JSON has the counts already.
-    pub fn remark_on(self, Warnings { undecoded, unexplained }: &Warnings) -> Result<()> {
-        if self == Format::Json {
-            return Ok(());
-        }
-        let Undecoded { wallet_events, tokens } = undecoded;
-        if wallet_events + tokens > 0 {
-            self.remark(&format!(
-                "Undecoded events: {wallet_events} name these wallets, and {tokens} of these tokens have some."
-            ))?;
-        }
-        let Unexplained { wallet_events, tokens, .. } = unexplained;
-        if wallet_events + tokens > 0 {
-            self.remark(&format!(
-                "Tokens' events that are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens \
-                 have some. `ledgerproof unexplained` lists them, and with --summary says what would explain them."
-            ))?;
-        }
-        Ok(())
+    /// Shows the server's warnings. JSON has them already.
+    pub fn warn(self, reply: &Value) -> Result<()> {
+        let lines = reply["warnings"].as_array().filter(|_| self != Format::Json).into_iter().flatten();
+        lines.map(text).try_for_each(|line| self.remark(&format!("WARNING: {}", printable(&line))))
     }
 
     /// Lists the reply's `shared_wallets`, if it has any. JSON has them already.
     pub fn remark_on_shared_wallets(self, reply: &Value) -> Result<()> {
         match &reply["shared_wallets"] {
-            shared @ Value::Array(all) if !all.is_empty() && self != Format::Json => self.remark(&format!(
-                "Wallets that several funds own at once, and that count in full in each: {}.\n{}",
-                all.len(),
-                table(&Rows::pick(shared, "wallet funds other_funds"))
-            )),
+            shared @ Value::Array(all) if !all.is_empty() && self != Format::Json => {
+                self.remark(&format!("Shared wallets:\n{}", table(&Rows::pick(shared, "wallet funds other_funds"))))
+            }
             _ => Ok(()),
         }
     }
@@ -120,10 +105,9 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
     let standing = if reply["certified"] == true { "Certified" } else { uncertified };
     let pins = ledger::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
-    let coin = if reply["lacks_native_coin"] == true { LACKS_NATIVE_COIN } else { "" };
     let items = if reply["omits_items"] == true { OMITS_ITEMS } else { "" };
     format!(
-        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{coin}{items}"
+        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{items}"
     )
 }
 

@@ -20,6 +20,9 @@ pub(crate) enum Format {
     /// Of one with a member that the second lacks.
     #[serde(rename = "ledgerproof-evidence-v3")]
     V3,
+    /// Of one with a member that the third lacks.
+    #[serde(rename = "ledgerproof-evidence-v4")]
+    V4,
 }
 
 /// What a file says, whether or not it is true.
@@ -246,7 +249,9 @@ impl Document {
 
     /// The first format that has all of its members.
     pub(crate) fn needed_format(&self) -> Format {
-        if self.report.as_ref().is_some_and(Report::needs_v3)
+        if self.report.as_ref().is_some_and(Report::needs_v4) {
+            Format::V4
+        } else if self.report.as_ref().is_some_and(Report::needs_v3)
             || self.extension.is_some()
             || self.package.as_ref().is_some_and(|it| it.from_block.is_some() || it.after_ms.is_some())
         {

@@ -7,6 +7,7 @@ mod canonical;
 mod document;
 mod history;
 mod issue;
+mod negative;
 pub mod package;
 mod page;
 pub mod proof;

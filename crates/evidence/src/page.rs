@@ -13,7 +13,8 @@ use crate::{
     Amount, Answer, Break, BreakKind, Claim, Document, Fund, Holding, Line, Report, SharedWallet, Signed, Transactions,
     Verdict,
 };
-use corvid::Millis;
+use corvid::{Height, Millis};
+use foldhash::HashSet;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use reconciliation::{Assessment, by_value};
 use serde_json::{Value, json};
@@ -94,7 +95,7 @@ impl Signed {
                 h2 { "Trusted for finality" }
                 ul { @for line in &verdict.trusted { li { (line) } } }
             }
-            @if let Claim::Certificate(_, report) = self.claim() { (lists(report)) }
+            @if let Claim::Certificate(bound, report) = self.claim() { (lists(report, bound.block)) }
             h2 { "The rest of the file" }
             dl.rest { (members("", &rest(document))) }
         };
@@ -102,8 +103,8 @@ impl Signed {
     }
 }
 
-/// Up to `most` of an answer's rows.
-fn rows(answer: &Answer, most: usize) -> Markup {
+/// Up to `most` of a report's rows.
+fn rows<'a>(report: &'a Report, block: Height, most: usize) -> Markup {
     /// If not all are shown, the balances of listed tokens come first, and items last.
     fn chosen<T>(rows: &[T], most: usize, label: fn(&T) -> Label<'_>) -> impl Iterator<Item = &T> {
         let mut rows = Vec::from_iter(rows);
@@ -118,21 +119,28 @@ fn rows(answer: &Answer, most: usize) -> Markup {
         rows.sort_by_cached_key(|row| (!of(row).is_break(), by_value(of(row))));
         rows.into_iter()
     }
-    match answer {
+    // Files up to 0.6.0 have no marks.
+    let keys = report.answer.keys().into_iter().zip(report.negative_rows(block));
+    let negative = HashSet::from_iter(keys.filter_map(|(key, is_negative)| is_negative.then_some(key)));
+    let mark = |key| html! { @if negative.contains(&key) { " " b { "(negative balance)" } } };
+    match &report.answer {
         Answer::Holdings { rows } => {
-            let row = |row: &Holding| html! { td { (token(row.label())) } (amounts([&row.amount], row.decimals)) };
+            let row = |row: &Holding| {
+                html! { td { (token(row.label())) (mark(("", row.asset(), None))) } (amounts([&row.amount], row.decimals)) }
+            };
             table(&["Token"], &["Amount"], chosen(rows, most, Holding::label).map(row))
         }
         Answer::Statement { rows, .. } => {
-            table(&[], &["Opening", "In", "Out", "Closing"], chosen(rows, most, Line::label).flat_map(line))
+            let lines = chosen(rows, most, Line::label).flat_map(|row| line(row, mark(("", row.asset(), None))));
+            table(&[], &["Opening", "In", "Out", "Closing"], lines)
         }
         Answer::Reconciliation { rows, .. } => {
-            let row = |row: &Break| {
+            let row = |row: &'a Break| {
                 let about = html! {
                     td.caption colspan="3" {
                         bdi.name { (row.fund) } ": " (token(row.label())) ": " b { (words(row.kind)) }
                         @if let Some(wallet) = row.wallet { " " (format!("{wallet:#x}")) }
-                        (reconciled::assessment(&row.assessment))
+                        (reconciled::assessment(&row.assessment)) (mark((&row.fund, row.asset(), row.wallet)))
                     }
                 };
                 [about, amounts([&row.books, &row.chain, &row.difference], row.decimals)]
@@ -148,16 +156,16 @@ fn rows(answer: &Answer, most: usize) -> Markup {
 }
 
 /// Seven amounts do not fit across a page. So the token has a line to itself, as have the three that are mostly zero.
-fn line(row: &Line) -> impl Iterator<Item = Markup> {
+fn line(row: &Line, mark: Markup) -> impl Iterator<Item = Markup> {
     let rare = [("Joined", &row.joined), ("Left", &row.left), ("Internal", &row.internal)];
     let rare = rare.iter().any(|(_, it)| !it.is_zero()).then(|| {
         html! { td {} @for (name, it) in rare { td.number { i { (name) } br; (amount(it, row.decimals)) } } }
     });
     let main = amounts([&row.opening, &row.inflow, &row.outflow, &row.closing], row.decimals);
-    [html! { td.caption colspan="4" { (token(row.label())) } }, main].into_iter().chain(rare)
+    [html! { td.caption colspan="4" { (token(row.label())) (mark) } }, main].into_iter().chain(rare)
 }
 
-fn lists(report: &Report) -> Markup {
+fn lists(report: &Report, block: Height) -> Markup {
     html! {
         @match &report.answer {
             Answer::Holdings { rows } => h2 { "Holdings: " (rows.len()) },
@@ -166,7 +174,7 @@ fn lists(report: &Report) -> Markup {
             Answer::Transactions(it) => h2 { "Breaks: " (report.breaks()) ". Rows that match: " (it.counts.matched) },
         }
         (reconciled::totals(report.answer.materiality()))
-        (rows(&report.answer, usize::MAX))
+        (rows(report, block, usize::MAX))
         p { (LEGEND) }
         (shared_wallets(report.shared_wallets.as_deref().unwrap_or_default()))
         @if let Answer::Reconciliation { books, not_in_books, .. } = &report.answer {
@@ -257,6 +265,7 @@ fn rest_of_report(report: &Report) -> Value {
         omits_ether_logs,
         comparison_version,
         undecoded,
+        negative_balances,
         shared_wallets: _,
         row_count,
         rows_hash,
@@ -307,6 +316,7 @@ fn rest_of_report(report: &Report) -> Value {
         "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
         "counts_items": counts_items, "comparison_version": comparison_version, "answer": answer, "policy": policy,
         "omits_ether_logs": omits_ether_logs.then_some(true), "funds with no wallet": without_wallets,
+        "negative_balances": negative_balances,
     })
 }
 

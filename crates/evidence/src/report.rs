@@ -39,6 +39,9 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub comparison_version: Option<u64>,
     pub undecoded: Undecoded,
+    /// How many rows are marked `negative`, and in a reconciliation how many balances. Absent if none, and up to 0.6.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub negative_balances: Option<u64>,
     /// In order of wallet. Absent for a lone wallet, and from the certificates of 0.4.0 and earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_wallets: Option<Vec<SharedWallet>>,
@@ -168,6 +171,8 @@ macro_rules! row {
             pub undecoded: bool,
             #[serde(default, skip_serializing_if = "Not::not")]
             pub unexplained: bool,
+            #[serde(default, skip_serializing_if = "Not::not")]
+            pub negative: bool,
         }
 
         impl $name {
@@ -337,6 +342,7 @@ impl Report {
             omits_ether_logs: false,
             comparison_version: answer.is_classed_or_matched().then_some(Version::default() as u64),
             undecoded,
+            negative_balances: None,
             shared_wallets,
             row_count,
             rows_hash,
@@ -357,6 +363,11 @@ impl Report {
     /// Whether it has a member that the second format lacks.
     pub(crate) fn needs_v3(&self) -> bool {
         self.comparison_version.is_some() || self.omits_ether_logs
+    }
+
+    /// Whether it has a member that the third format lacks.
+    pub(crate) fn needs_v4(&self) -> bool {
+        self.negative_balances.is_some()
     }
 
     pub(crate) fn compared_under(&self) -> Version {
@@ -464,6 +475,6 @@ impl Report {
                 "a report with no fund's name is not of one wallet at every block"
             );
         }
-        Ok(())
+        self.check_negative(block)
     }
 }

@@ -3,8 +3,10 @@
 use crate::package::Manifest;
 use crate::transactions::words;
 use crate::{Answer, Bound, Claim, Dispute, Extension, Replayed, Report, RuledToken, Signed, Unexplained, superseded};
-use corvid::{B256, ChainKind, Millis};
+use corvid::{B256, ChainKind, Height, Millis};
 use ledger::TokenRule;
+use ledger::warning::{self, Warning};
+use reconciliation::Materiality;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -31,8 +33,9 @@ impl Verdict {
     /// That of a whole package, from its manifest's and those of all its certificates.
     pub fn of_package(mut self, certificates: &[Verdict], is_replayed: bool) -> Self {
         let mut counts = BTreeMap::<&str, usize>::new();
-        for warning in certificates.iter().flat_map(|it| &it.warnings) {
-            *counts.entry(warning.split(':').next().unwrap_or_default().trim_end_matches('.')).or_default() += 1;
+        for line in certificates.iter().flat_map(|it| &it.warnings) {
+            let first_sentence = line.split(". ").next().unwrap_or_default();
+            *counts.entry(first_sentence.split(':').next().unwrap_or_default().trim_end_matches('.')).or_default() += 1;
         }
         let all = certificates.len();
         self.warnings =
@@ -167,16 +170,13 @@ impl Signed {
             "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."
                 .into(),
         );
-        let coin = (!self.document.finality.is_corvid())
-            .then(|| "The rows leave out the native coin, which has no events.".into());
-        let of_report = self
-            .document
-            .report
-            .iter()
-            .flat_map(|it| warnings(it, self.document.finality, replayed).chain(coin.clone()));
+        let of_report = match self.claim() {
+            Claim::Certificate(bound, report) => warnings(report, (self.document.finality, bound.block), replayed),
+            _ => Vec::new(),
+        };
         Verdict {
             title,
-            warnings: of_report.chain(self.document.package.iter().map(|_| UNCHECKED.into())).collect(),
+            warnings: of_report.into_iter().chain(self.document.package.iter().map(|_| UNCHECKED.into())).collect(),
             proved,
             attested,
             trusted: self.trusted(replayed),
@@ -210,41 +210,35 @@ impl Signed {
     }
 }
 
-fn warnings(report: &Report, chain: ChainKind, replayed: Option<&Replayed>) -> impl Iterator<Item = String> {
+fn warnings(report: &Report, (chain, block): (ChainKind, Height), replayed: Option<&Replayed>) -> Vec<String> {
     let Unexplained { wallet_events: attested, tokens, .. } = report.unexplained.unwrap_or_default();
+    let matches = if let Answer::Transactions(it) = &report.answer { it.counts } else { Default::default() };
+    let of_answer = [
+        Warning::NegativeBalances(report.count_negative(block)),
+        Warning::MatchedWithoutHash(matches.without_hash),
+        Warning::MatchedAsNetAmount(matches.netted),
+        Warning::SharedWallets(report.shared_wallets.iter().flatten().count() as u64),
+        Warning::UnexplainedEvents(replayed.map_or(0, |it| it.unexplained).max(attested)),
+        Warning::UnexplainedTokens(tokens),
+    ];
+    let coin = (!chain.is_corvid()).then_some(Warning::LacksNativeCoin);
     // A replay counts those transfers. The file has them only among all undecoded events.
     let may_hide_transfers = replayed.is_none() && !unread_and_listed(report).0.is_empty();
     let has_books = matches!(report.answer, Answer::Reconciliation { .. } | Answer::Transactions(_));
-    let matches = if let Answer::Transactions(it) = &report.answer { it.counts } else { Default::default() };
-    let counts = [
-        (if has_books { report.breaks() } else { 0 }, "Breaks", "The books differ from the chain"),
-        (matches.without_hash, "Rows that match by amount and date alone", "Errors that cancel may pass among them"),
-        (matches.netted, "Rows that match as a day's net amount", "They do not show all that came and went"),
+    let breaks =
+        warning::counted(if has_books { report.breaks() } else { 0 }, "Breaks", "The books differ from the chain");
+    let of_file = [
         (report.other_funds().len() as u64, "Funds that the file names and does not certify", "Its page lists them"),
-        (
-            report.shared_wallets.iter().flatten().count() as u64,
-            "Wallets that several funds own at once",
-            "Each of those funds counts such a wallet in full",
-        ),
-        (
-            replayed.map_or(0, |it| it.unexplained).max(attested),
-            "Tokens' events that name these wallets and are in no balance",
-            "They may have moved assets that the rows leave out, or be items' moves whose count is a guess",
-        ),
         (
             if may_hide_transfers { report.undecoded.wallet_events } else { 0 },
             "Undecoded events that name these wallets and may be transfers of an unread token",
             "Such a token is in no balance",
         ),
-        (tokens, "Tokens here that have emitted events which no rule counts", "Their real balances may differ"),
     ];
-    let counts = counts
-        .into_iter()
-        .chain(superseded::doubts(report))
-        .chain([superseded::false_ether(report, chain)])
-        .filter(|&(count, ..)| count > 0)
-        .map(|(count, what, more)| format!("{what}: {count}. {more}."));
-    report.answer.materiality().into_iter().flat_map(words::warnings).chain(counts)
+    let of_file = of_file.into_iter().chain(superseded::doubts(report)).chain([superseded::false_ether(report, chain)]);
+    let of_policy = report.answer.materiality().into_iter().flat_map(Materiality::warnings);
+    let lines = of_policy.chain(breaks).chain(warning::lines(of_answer.into_iter().chain(coin)));
+    lines.chain(of_file.filter_map(|(count, what, more)| warning::counted(count, what, more))).collect()
 }
 
 /// What a replay proves.

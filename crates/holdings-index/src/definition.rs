@@ -190,6 +190,12 @@ impl Definition {
     pub fn owns(&self, wallet: Address, block: Height) -> bool {
         owns(&self.stakes, wallet, block)
     }
+
+    /// Whether it owns the zero address at any block from `first` through `last`. That balance is a token's supply with
+    /// a minus sign, so a sum that has it may rightly be negative.
+    pub fn has_zero_address(&self, first: Height, last: Height) -> bool {
+        self.stakes_on(Address::ZERO).any(|stake| stake.from_block <= last && first < end_of(stake))
+    }
 }
 
 fn stakes_on(sorted: &[Ownership], wallet: Address) -> impl Iterator<Item = &Ownership> {

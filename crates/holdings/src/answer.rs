@@ -3,12 +3,12 @@
 use crate::Amount;
 use corvid::{Address, Asset, B256, Height, TokenId};
 use jiff::Timestamp;
-use ledger::TokenRule;
+use ledger::{TokenRule, warning::Warning};
 use reconciliation::{Assessment, Materiality};
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 
-/// What the token list says of a token, and its marks.
+/// What the token list says of a row's token, and the marks of both.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -20,6 +20,9 @@ pub struct Label {
     pub rule: Option<TokenRule>,
     #[serde(flatten)]
     pub marks: Marks,
+    /// The row has a balance below zero, and not the zero address's. So events are missing or misread.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub negative: bool,
 }
 
 /// Which of the events in [`Warnings`] a token has emitted.
@@ -37,11 +40,13 @@ impl Marks {
     }
 }
 
-/// The events through the bound that may have moved a balance, and are in none.
+/// The events through the bound that may have moved a balance and are in none, and the balances that are impossible.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warnings {
     pub undecoded: Undecoded,
     pub unexplained: Unexplained,
+    /// How many rows are marked `negative`. A reconciliation also counts the balances that have no break.
+    pub negative_balances: u64,
 }
 
 impl Warnings {
@@ -50,9 +55,10 @@ impl Warnings {
         self.add_wallets(other);
         self.undecoded.tokens += other.undecoded.tokens;
         self.unexplained.tokens += other.unexplained.tokens;
+        self.negative_balances += other.negative_balances;
     }
 
-    /// The same without the counts of tokens.
+    /// The same without the counts of tokens and of balances.
     pub fn add_wallets(&mut self, other: &Warnings) {
         self.undecoded.wallet_events += other.undecoded.wallet_events;
         self.unexplained.wallet_events += other.unexplained.wallet_events;
@@ -62,6 +68,20 @@ impl Warnings {
     pub fn count_token(&mut self, marks: Marks) {
         self.undecoded.tokens += u64::from(marks.undecoded);
         self.unexplained.tokens += u64::from(marks.unexplained);
+    }
+
+    pub fn count_negative<'a>(&mut self, rows: impl Iterator<Item = &'a Label>) {
+        self.negative_balances += rows.filter(|row| row.negative).count() as u64;
+    }
+
+    pub fn list(&self) -> [Warning; 5] {
+        [
+            Warning::NegativeBalances(self.negative_balances),
+            Warning::UnexplainedEvents(self.unexplained.wallet_events),
+            Warning::UnexplainedTokens(self.unexplained.tokens),
+            Warning::UndecodedEvents(self.undecoded.wallet_events),
+            Warning::UndecodedTokens(self.undecoded.tokens),
+        ]
     }
 }
 
@@ -231,6 +251,8 @@ pub enum MovementKind {
 /// A transfer, or the balance of the wallets that joined or left at a block. The latter has no transaction or parties.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Movement {
+    /// No other row of its subject has it, and it is the same in every list that has this row.
+    pub movement_id: String,
     pub block: Height,
     /// The block's.
     pub time: Timestamp,

@@ -58,6 +58,7 @@ impl Holdings {
                 warnings.count_token(marks);
             }
         }
+        warnings.count_negative(holdings.iter().map(|row| &row.holding.label));
         let next = next.map(|(wallet, asset)| cursor.at(wallet, asset));
         Ok(WalletsPage { holdings, next: next.map(|cursor| cursor.to_string()), warnings })
     }

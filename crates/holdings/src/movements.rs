@@ -2,6 +2,7 @@
 
 mod carriers;
 mod many;
+mod negative;
 
 use crate::cursor::{List, MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS};
 use crate::legs::{Legs, merging};
@@ -108,14 +109,23 @@ impl Outline {
         times: &Times,
         count: usize,
     ) -> Result<Vec<Movement>, HoldingsError> {
-        let transfers = found.into_iter().filter_map(|it| movement(definition, &self, times, it));
+        let transfers = found.into_iter().filter_map(|it| {
+            let Position { block, tx_index, event_index } = it.position;
+            let row = movement(definition, &self, times, it)?;
+            Some(Movement { movement_id: format!("{block}-{tx_index}-{event_index}-{}", it.batch_index), ..row })
+        });
         let transfers = transfers.collect_vec();
         if transfers.len() != self.transfer_count() {
             let span = self.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }
-        let carried = self.carried_movements(times).take(count);
-        let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
+        let carried =
+            self.carried_movements(times).take(count).map(|row| Movement { movement_id: carried_id(&row), ..row });
+        let mut all = carried.merge_by(transfers, |a, b| a.block <= b.block);
+        let mut rows: Vec<Movement> = all.by_ref().take(count).collect();
+        // The rest of the last transaction decides which of its rows are marked.
+        let last = rows.last().filter(|row| row.tx_index.is_some()).map(|row| (row.block, row.tx_index));
+        rows.extend(all.take_while(|row| Some((row.block, row.tx_index)) == last));
         carriers::name(&mut rows, definition);
         let mut balances = self.balances;
         for row in &mut rows {
@@ -127,6 +137,8 @@ impl Outline {
             };
             row.balance = *balance;
         }
+        negative::mark(&mut rows, definition);
+        rows.truncate(count);
         Ok(rows)
     }
 
@@ -235,7 +247,11 @@ impl Holdings {
         let given: HashSet<Address> = rows.iter().take(cursor.skip as usize).map(|row| row.token).collect();
         let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
         let labels = tokens.labels(movements.iter().map(Movement::asset));
-        movements.iter_mut().zip(labels).for_each(|(row, label)| row.label = label);
+        movements
+            .iter_mut()
+            .zip(labels)
+            .for_each(|(row, label)| row.label = Label { negative: row.label.negative, ..label });
+        warnings.count_negative(movements.iter().map(|row| &row.label));
         let marked = movements.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
         let marked = marked.map(|row| (row.token, row.label.marks)).collect();
         unmoved(&asked, &tokens, cursor, marked, meter)
@@ -350,7 +366,7 @@ async fn unmoved(
 
 /// `None` for a transfer that only shares its block and amount with one of the outline's.
 fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer: WholeTransfer) -> Option<Movement> {
-    let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item } = transfer;
+    let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item, .. } = transfer;
     let rule = outline.tokens.rule(&token);
     let (id, amount) = match item {
         Some(id) => (Some(TokenId(id)), amount.into()),
@@ -376,8 +392,15 @@ fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer:
     Some(Movement { tx_index, event_index, tx_hash, sender, recipient, moved_id, ..row })
 }
 
+/// A block has one row of each kind for an asset.
+fn carried_id(Movement { block, kind, token, token_id, .. }: &Movement) -> String {
+    let kind = if *kind == MovementKind::Joined { "joined" } else { "left" };
+    format!("{block}-{kind}-{token:#x}{}", token_id.map(|id| format!("-{id}")).unwrap_or_default())
+}
+
 fn row(block: Height, times: &Times, kind: MovementKind, Asset { token, token_id }: Asset, amount: Amount) -> Movement {
     Movement {
+        movement_id: String::new(),
         block,
         time: times[&block],
         tx_index: None,

@@ -148,7 +148,9 @@ impl Openings {
         let marked = async |drafts: BoxFuture<'_, Result<Vec<Sheet>, HoldingsError>>| {
             let (drafts, tokens) = futures::try_join!(drafts, tokens.clone())?;
             let bytes = drafts.iter().map(Sheet::bytes).sum();
-            Ok(compute(bytes, shard, move || drafts.into_iter().map(|it| it.marked(&tokens)).collect()).await)
+            let judged = Vec::from_iter(definitions.iter().map(|it| !it.has_zero_address(*block, *block)));
+            let marked = drafts.into_iter().zip(judged).map(move |(draft, is_judged)| draft.marked(&tokens, is_judged));
+            Ok(compute(bytes, shard, move || marked.collect()).await)
         };
         let sheets = if cut.end <= *block {
             let excerpts = self.excerpts(as_of, definitions, shard, block + 1);

@@ -209,7 +209,8 @@ impl Asked {
         let block = self.as_of.block;
         let below = self.or_narrowed(|| self.as_of.close(), |asked| async move { asked.below(shard, block + 1).await });
         let (excerpts, tokens) = futures::try_join!(below, self.service.tokens(&self.as_of))?;
-        let page = move |excerpts: &[Excerpt]| totals::balances(&tokens, excerpts, block, wanted);
+        let subject = self.definition.clone();
+        let page = move |excerpts: &[Excerpt]| totals::balances((&tokens, &subject), excerpts, block, wanted);
         Ok(section::combine_each(vec![excerpts], shard, page).await?.remove(0))
     }
 
@@ -228,8 +229,9 @@ impl Asked {
         let block = self.as_of.block;
         let sums = self.sums_through(shard, Span::new(from_block, block + 1));
         let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
+        let subject = self.definition.clone();
         let part = move |excerpts: &[Excerpt]| {
-            totals::roll_forward(&tokens, excerpts, (from_block, block), wanted).map(&render)
+            totals::roll_forward((&tokens, &subject), excerpts, (from_block, block), wanted).map(&render)
         };
         Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }

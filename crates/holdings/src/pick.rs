@@ -25,7 +25,7 @@ static READS: Semaphore = Semaphore::const_new(64);
 type Item = (FileId, Vec<(Height, U256)>);
 
 /// A [`WholeTransfer`], as it is sent, and its block's time.
-type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>), Timestamp);
+type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>, u32), Timestamp);
 
 #[derive(Serialize, Deserialize)]
 pub struct Pick {
@@ -69,16 +69,18 @@ impl Picking<'_> {
             rest = beyond;
         }
         let rows = store::on_holders(remote, self.view, self, items).try_concat().await?;
-        let transfer = |(position, tx_hash, [token, sender, recipient], form, (amount, item), _): Row| WholeTransfer {
-            position,
-            tx_hash,
-            token,
-            form: Form::ALL[usize::from(form)],
-            sender,
-            recipient,
-            amount,
-            item,
-        };
+        let transfer =
+            |(position, tx_hash, [token, sender, recipient], form, (amount, item, nth), _): Row| WholeTransfer {
+                position,
+                tx_hash,
+                token,
+                form: Form::ALL[usize::from(form)],
+                sender,
+                recipient,
+                amount,
+                item,
+                batch_index: nth,
+            };
         let times = rows.iter().map(|&(position, .., time)| (position.block, time)).collect();
         Ok((without_echoes(&rows.into_iter().sorted_by_key(|row| row.0).map(transfer).collect_vec(), tokens), times))
     }
@@ -90,8 +92,15 @@ impl Picking<'_> {
         let (transfers, times) =
             futures::try_join!(reader.transfers_of(wanted.into_iter().collect()).err_into(), times)?;
         let times = Times::from_iter(times);
-        let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item }| {
-            (position, tx_hash, [token, sender, recipient], form as u8, (amount, item), times[&position.block])
+        let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item, batch_index }| {
+            (
+                position,
+                tx_hash,
+                [token, sender, recipient],
+                form as u8,
+                (amount, item, batch_index),
+                times[&position.block],
+            )
         };
         Ok(transfers.into_iter().map(row).collect())
     }

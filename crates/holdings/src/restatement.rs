@@ -58,6 +58,9 @@ pub struct Restatement {
     pub decimals: Option<u8>,
     #[serde(flatten)]
     pub rescaled: Option<Rescaled>,
+    /// Either side is a negative balance.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub negative: bool,
 }
 
 /// What a row also has if its token's decimals have been corrected.
@@ -134,6 +137,7 @@ fn restated(subject: &Subject, lines: EitherOrBoth<StatementLine>, figures: &[Fi
     let corrected = was.zip(now).filter(|(was, now)| was != now);
     let row = |&(figure, of): &Figure| {
         let [closed, restated] = [before, after].map(|line| line.map_or(Amount::ZERO, of));
+        let negative = [before, after].into_iter().flatten().any(|line| line.label.negative && of(line).is_negative());
         (closed != restated || (corrected.is_some() && closed != Amount::ZERO)).then(|| {
             let (subject, symbol, decimals) = (subject.clone(), label.symbol.clone(), label.decimals);
             Restatement {
@@ -147,6 +151,7 @@ fn restated(subject: &Subject, lines: EitherOrBoth<StatementLine>, figures: &[Fi
                 symbol,
                 decimals,
                 rescaled: corrected.map(|decimals| Rescaled::of([closed, restated], decimals.into())),
+                negative,
             }
         })
     };

@@ -35,6 +35,8 @@ pub struct Sheet {
     doubts: Bytes,
     /// The same for events that are unexplained if their contract also reports in ERC-1155.
     guesses: Bytes,
+    /// Whether its rows are marked if they are negative.
+    is_judged: bool,
 }
 
 impl Sheet {
@@ -69,11 +71,11 @@ impl Sheet {
         })?;
         // Copies have no spare capacity, so the cache's weights are true.
         let [rows, doubts, guesses] = [rows, doubts, guesses].map(|bytes| Bytes::copy_from_slice(&bytes));
-        Ok(Self { rows, len, warnings, doubts, guesses })
+        Ok(Self { rows, len, warnings, doubts, guesses, is_judged: false })
     }
 
-    /// Finishes a draft.
-    pub fn marked(self, tokens: &Tokens) -> Self {
+    /// Finishes a draft. One that has the zero address's balances is not judged for its negative ones.
+    pub fn marked(self, tokens: &Tokens, is_judged: bool) -> Self {
         let (mut rows, mut warnings) = (self.rows.to_vec(), self.warnings.clone());
         let (counts, held): (Vec<usize>, Vec<Address>) = self.starts().map(token_of).dedup_with_count().unzip();
         let (mut at, mut is_listed) = (0, tokens.is_listed_in_order());
@@ -84,12 +86,13 @@ impl Sheet {
                 | (LISTED * u8::from(is_listed(token)));
             for _ in 0..count {
                 rows[at + FLAGS] |= flags;
+                warnings.negative_balances += u64::from(is_judged && rows[at + FLAGS] & NEGATIVE != 0);
                 at += row_bytes(&rows[at..]);
             }
         }
         warnings.unexplained.wallet_events += sum_counts(&self.doubts, |contracts| tokens.are_tokens(contracts))
             + sum_counts(&self.guesses, |contracts| tokens.use_erc_1155(contracts));
-        Self { rows: rows.into(), len: self.len, warnings, doubts: Bytes::new(), guesses: Bytes::new() }
+        Self { rows: rows.into(), len: self.len, warnings, doubts: Bytes::new(), guesses: Bytes::new(), is_judged }
     }
 
     pub fn bytes(&self) -> usize {
@@ -101,7 +104,7 @@ impl Sheet {
     }
 
     pub fn rows<'a>(&'a self, tokens: &'a Tokens) -> Rows<'a> {
-        Rows { rest: &self.rows, len: self.len, tokens }
+        Rows { rest: &self.rows, len: self.len, tokens, is_judged: self.is_judged }
     }
 
     fn starts(&self) -> impl Iterator<Item = &[u8]> {
@@ -173,6 +176,7 @@ pub struct Rows<'a> {
     rest: &'a [u8],
     len: usize,
     tokens: &'a Tokens,
+    is_judged: bool,
 }
 
 impl Iterator for Rows<'_> {
@@ -189,10 +193,11 @@ impl Iterator for Rows<'_> {
             true => Asset::item(token, U256::from_le_slice(&row[id_at(row) + 1..row_bytes(row)])),
             false => token.into(),
         };
-        let label = match has(LISTED) {
+        let mut label = match has(LISTED) {
             true => self.tokens.label(asset, marks),
             false => Label { marks, decimals: asset.token_id.map(|_| 0), ..Label::default() },
         };
+        label.negative = self.is_judged && has(NEGATIVE);
         Some(Holding { token, token_id: asset.token_id, amount: amount.expect("it was an amount"), label })
     }
 

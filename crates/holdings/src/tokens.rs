@@ -172,6 +172,7 @@ impl Tokens {
             decimals: token_id.map(|_| 0).or(listed.map(|it| it.decimals)),
             rule: Some(self.rule(&token).listed).filter(|&rule| rule != TokenRule::Standard),
             marks,
+            negative: false,
         }
     }
 

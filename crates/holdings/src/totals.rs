@@ -3,6 +3,7 @@
 use crate::tokens::Tokens;
 use crate::{Amount, Holding, Label, StatementLine, Warnings};
 use corvid::{Address, Asset, Height};
+use holdings_index::definition::Definition;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::TokenRule;
@@ -35,14 +36,16 @@ pub struct Page<T> {
 
 /// `excerpts` must cover the blocks from 0 through `block`.
 pub fn balances(
-    tokens: &Tokens,
+    (tokens, subject): (&Tokens, &Definition),
     excerpts: &[Excerpt],
     block: Height,
     wanted: Wanted,
 ) -> Result<Page<Holding>, Malformed> {
+    let is_judged = !subject.has_zero_address(block, block);
     let row = |Asset { token, token_id }, rule, postings: &[Posting]| {
         let amount = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
-        (!amount.is_zero()).then(|| Holding { token, token_id, amount, label: Label::default() })
+        let label = Label { negative: is_judged && amount.is_negative(), ..Label::default() };
+        (!amount.is_zero()).then_some(Holding { token, token_id, amount, label })
     };
     page(tokens, excerpts, block, wanted, row, |row| (row.asset(), &mut row.label))
 }
@@ -51,13 +54,18 @@ pub fn balances(
 ///
 /// `excerpts` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
 pub fn roll_forward(
-    tokens: &Tokens,
+    (tokens, subject): (&Tokens, &Definition),
     excerpts: &[Excerpt],
     (first, last): (Height, Height),
     wanted: Wanted,
 ) -> Result<Page<StatementLine>, Malformed> {
+    let before = first.saturating_sub(1);
+    let judged = [(before, before), (before, last), (before, last), (last, last)];
+    let judged = judged.map(|(first, last)| !subject.has_zero_address(first, last));
     let row = |asset, rule, postings: &[Posting]| {
-        let line = line(asset, rule, postings, first);
+        let mut line = line(asset, rule, postings, first);
+        let mut balances = [line.opening, line.joined, line.left, line.closing].into_iter().zip(judged);
+        line.label.negative = balances.any(|(balance, is_judged)| is_judged && balance.is_negative());
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         amounts.iter().any(|amount| !amount.is_zero()).then_some(line)
     };
@@ -101,7 +109,8 @@ fn page<T>(
         if counted.replace(asset.token) != Some(asset.token) {
             warnings.count_token(label.marks);
         }
-        *place = label;
+        warnings.negative_balances += u64::from(place.negative);
+        *place = Label { negative: place.negative, ..label };
     }
     Ok(Page { rows, warnings, next })
 }

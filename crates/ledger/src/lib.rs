@@ -53,6 +53,7 @@ mod takeover;
 mod tokens;
 mod vitals;
 mod waiting;
+pub mod warning;
 mod workers;
 mod zones;
 

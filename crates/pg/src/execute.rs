@@ -187,7 +187,9 @@ impl Connection {
                 self.writer.notice("NOTICE", "00000", &describe(&bound))
             }
             // Nothing else would mark the answer.
-            Some(bound) if !bound.certified => self.writer.notice("WARNING", "01000", &describe(&bound)),
+            Some(bound) if !bound.certified || !ledger::warning::of_bound(&bound).is_empty() => {
+                self.writer.notice("WARNING", "01000", &describe(&bound))
+            }
             _ => Ok(()),
         }
     }

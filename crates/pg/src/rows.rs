@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use query::{Answer, QueryError, Zone};
+use query::{Answer, Findings, QueryError, Zone};
 use std::sync::Arc;
 
 /// PostgreSQL's own limit.
@@ -71,11 +71,14 @@ pub struct Rows {
     rest: Option<RecordBatch>,
     /// Times are written in it.
     zone: Zone,
+    /// Until the client has been warned of them.
+    findings: Option<Findings>,
 }
 
 impl Rows {
     pub fn new(answer: Answer, zone: Zone) -> Result<Self> {
-        Ok(Self { columns: columns(&answer.columns)?, batches: answer.batches.fuse().boxed(), rest: None, zone })
+        let (batches, findings) = (answer.batches.fuse().boxed(), Some(answer.findings));
+        Ok(Self { columns: columns(&answer.columns)?, batches, rest: None, zone, findings })
     }
 
     /// Rows of text, given by column.
@@ -88,13 +91,15 @@ impl Rows {
             batches: stream::empty().boxed(),
             rest: Some(batch),
             zone: Zone::default(),
+            findings: None,
         })
     }
 
     /// Returns how many rows it sent. After an error, some rows may be lost, so the rest must be dropped.
     pub async fn send(&mut self, formats: &Formats, limit: Option<usize>, writer: &mut Writer) -> Result<usize> {
         formats.check(self.columns.len())?;
-        self.stream(Layout::Rows(formats.clone()), limit.unwrap_or(usize::MAX), writer).await
+        let count = self.stream(Layout::Rows(formats.clone()), limit.unwrap_or(usize::MAX), writer).await?;
+        self.warn(writer).map(|()| count)
     }
 
     pub async fn copy(mut self, delimited: Delimited, writer: &mut Writer) -> Result<usize> {
@@ -107,7 +112,7 @@ impl Rows {
         }
         let count = self.stream(Layout::Lines(delimited), usize::MAX, writer).await?;
         writer.send(CopyDone::new())?;
-        Ok(count)
+        self.warn(writer).map(|()| count)
     }
 
     pub async fn copy_binary(mut self, writer: &mut Writer) -> Result<usize> {
@@ -119,7 +124,13 @@ impl Rows {
         });
         writer.send_encoded(last);
         writer.send(CopyDone::new())?;
-        Ok(count)
+        self.warn(writer).map(|()| count)
+    }
+
+    fn warn(&mut self, writer: &mut Writer) -> Result<()> {
+        let Some(warning) = self.findings.as_ref().and_then(Findings::warning) else { return Ok(()) };
+        self.findings = None;
+        writer.notice("WARNING", "01000", &warning.to_string())
     }
 
     async fn stream(&mut self, layout: Layout, limit: usize, writer: &mut Writer) -> Result<usize> {

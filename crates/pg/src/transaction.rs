@@ -5,6 +5,7 @@
 use crate::error::{Error, Result};
 use crate::server::Backend;
 use crate::settings::Settings;
+use ledger::warning;
 use pgwire::messages::response::TransactionStatus as Status;
 use query::{Ask, At, Horizon, Snapshot, Stamp};
 use std::time::Duration;
@@ -228,8 +229,8 @@ pub fn describe(bound: &Stamp) -> String {
         (Some(block), Some(hash), None) => format!("{standing} through block {block} ({hash})"),
         _ => "no block is certified yet".into(),
     };
-    let coin = if bound.lacks_native_coin { "; this leaves out the native coin, which has no events" } else { "" };
-    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]{coin}", bound.pins())
+    let warnings = String::from_iter(warning::of_bound(bound).iter().map(|warning| format!("; {warning}")));
+    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]{warnings}", bound.pins())
 }
 
 #[cfg(test)]

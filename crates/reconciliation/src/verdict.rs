@@ -13,7 +13,21 @@ pub struct Verdict {
 impl Verdict {
     /// `breaks` does not count the differences that are set aside.
     pub fn new(breaks: usize, materiality: Option<&Materiality>) -> Self {
-        let in_aggregate = materiality.and_then(Materiality::warning);
-        Self { agrees: breaks == 0 && in_aggregate.is_none(), warnings: in_aggregate.into_iter().collect() }
+        let agrees = breaks == 0 && materiality.and_then(Materiality::warning).is_none();
+        Self { agrees, warnings: materiality.into_iter().flat_map(Materiality::warnings).collect() }
+    }
+}
+
+impl Materiality {
+    /// Those of the answer and of its certificate.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let set_aside = self.totals.iter().filter(|total| !total.class.is_break()).map(|total| {
+            let worth = match total.count - total.without_price {
+                0 => "None has a price".into(),
+                _ => format!("The gross value of those with a price is {}", total.gross_value.in_cents()),
+            };
+            format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
+        });
+        set_aside.chain(self.warning())
     }
 }

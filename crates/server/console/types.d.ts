@@ -51,6 +51,8 @@ interface Stamp {
   chain_id: number;
   lacks_native_coin?: boolean;
   unknown_chain?: boolean;
+  /** In the node's words. */
+  warnings?: string[];
 }
 
 interface Watermark {
@@ -138,6 +140,8 @@ type Token = {
   rule?: string;
   undecoded?: boolean;
   unexplained?: boolean;
+  /** Of a row: it has a balance that no token can have. */
+  negative?: boolean;
 };
 type Answer = Stamp & Record<"undecoded" | "unexplained", { wallet_events: number; tokens: number }>;
 /** A row of one interval. */
@@ -150,6 +154,7 @@ type LineField = "opening" | "in" | "out" | "joined" | "left" | "closing" | "int
 type Line = Token & Dated & Record<LineField, string>;
 
 interface Movement extends Token {
+  movement_id: string;
   block: number;
   time: string;
   tx_index: number | null;
@@ -258,7 +263,6 @@ interface SharedWallet {
 
 type Reconciled<Row> = Answer & {
   agrees: boolean;
-  warnings: string[];
   funds: number;
   matched: number;
   breaks: Row[];

@@ -83,11 +83,17 @@ fn amounts<T>(rows: &[T], amount: fn(&T) -> Amount) -> Cells {
     Cells::numbers(rows.iter().map(|row| amount(row).to_be_bytes()))
 }
 
-/// A list's own columns, between the token and its marks.
+/// A list's own columns, between the token and the marks.
 fn marked<T>(rows: &[T], key: fn(&T) -> (corvid::Address, &Label), own: impl IntoIterator<Item = Cells>) -> Vec<Cells> {
     let marks = || rows.iter().map(|row| key(row).1.marks);
     let marks = [Cells::flags(marks().map(|it| it.undecoded)), Cells::flags(marks().map(|it| it.unexplained))];
-    [Cells::addresses(rows.iter().map(|row| key(row).0))].into_iter().chain(own).chain(marks).collect()
+    let negative = Cells::flags(rows.iter().map(|row| key(row).1.negative));
+    [Cells::addresses(rows.iter().map(|row| key(row).0))]
+        .into_iter()
+        .chain(own)
+        .chain(marks)
+        .chain([negative])
+        .collect()
 }
 
 fn of_balances(rows: Rows) -> Vec<Cells> {
@@ -136,5 +142,7 @@ fn of_movements(rows: &[Movement]) -> Vec<Cells> {
         Cells::integers(rows.iter().map(|row| Some(row.carriers.as_ref()?.wallet_count))),
         Cells::texts(rows.iter().map(wallets)),
     ];
-    marked(rows, |row| (row.token, &row.label), columns)
+    let mut columns = marked(rows, |row| (row.token, &row.label), columns);
+    columns.push(Cells::texts(rows.iter().map(|row| Some(&row.movement_id))));
+    columns
 }

@@ -57,14 +57,13 @@ impl Shown {
         let columns = [columns, if materiality.is_some() { " class value" } else { "" }].concat();
         let bridges = pick(bridges, BRIDGE_COLUMNS[usize::from(is_table)], is_table);
         if self.bridges {
-            format.print(&reply, &bridges)?;
+            format.print_unwarned(&reply, &bridges)?;
         } else {
-            format.print(&reply, &pick(rows, &columns, is_table))?;
+            format.print_unwarned(&reply, &pick(rows, &columns, is_table))?;
             if is_table && !bridges.rows.is_empty() {
                 format.remark(&format!("From the chain's closing balances to the books':\n{}", table(&bridges)))?;
             }
         }
-        format.remark_on(&Deserialize::deserialize(&reply)?)?;
         format.remark_on_shared_wallets(&reply)?;
         materiality.iter().filter(|it| !it.totals.is_empty()).try_for_each(|it| format.remark(&self.totals(it)))?;
         format.remark(&summary)
@@ -90,15 +89,10 @@ impl Shown {
         if !reply["bridges"].is_array() {
             return summary + &behind_first_break(reply).unwrap_or_default();
         }
-        let without_hash = &reply["without_hash"];
-        let netted = reply["netted"]
-            .as_u64()
-            .map(|rows| format!(" Of those, as a day's net amount: {rows}."))
-            .unwrap_or_default();
         format!(
             "The period starts with block {first}. Dates are in {zone}, and the window is {window} days. To get this answer \
              again later, add --until {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n\
-             Rows that match by amount and date alone: {without_hash}.{netted}\n{summary}"
+             {summary}"
         )
     }
 

@@ -3,7 +3,7 @@
 use super::{Preparation, frame, rows, table};
 use crate::package::{INDEX_TABLE, MANIFEST, Manifest};
 use crate::verdict::time;
-use crate::{Bound, Signed};
+use crate::{Bound, Claim, Signed};
 use maud::{Markup, html};
 
 /// The most rows of one certificate on the page. A browser could not open one with all of a large package's.
@@ -28,8 +28,8 @@ impl IndexPart {
         let figures = html! {
             h2 id=(file) { (verdict.title) }
             ul { @for line in &verdict.warnings { li { (line) } } }
-            @if let Some(report) = report.filter(|_| fund.is_some()) {
-                (rows(&report.answer, SHOWN_ROWS))
+            @if let (Claim::Certificate(bound, report), Some(_)) = (certificate.claim(), fund) {
+                (rows(report, bound.block, SHOWN_ROWS))
                 @if count > SHOWN_ROWS as u64 {
                     p { "These are " (SHOWN_ROWS) " of " (count) " rows, listed tokens first. " (INDEX_TABLE) " has all." }
                 }

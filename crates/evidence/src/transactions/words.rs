@@ -2,8 +2,8 @@
 
 use super::Transactions;
 use corvid::B256;
+use reconciliation::Policy;
 use reconciliation::transactions::Netting;
-use reconciliation::{Materiality, Policy};
 
 impl Transactions {
     /// What a replay takes as given.
@@ -37,15 +37,4 @@ pub fn attested(Policy { places, truncated, threshold, prices_sha256, exclude_sh
         "The user chose a policy, which goes by the cluster's decimals.{}",
         String::from_iter(parts.into_iter().flatten())
     )
-}
-
-pub fn warnings(materiality: &Materiality) -> impl Iterator<Item = String> {
-    let set_aside = materiality.totals.iter().filter(|total| !total.class.is_break()).map(|total| {
-        let worth = match total.count - total.without_price {
-            0 => "None has a price".into(),
-            _ => format!("The gross value of those with a price is {}", total.gross_value.in_cents()),
-        };
-        format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
-    });
-    set_aside.chain(materiality.warning())
 }

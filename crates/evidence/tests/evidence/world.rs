@@ -98,6 +98,7 @@ pub fn holdings() -> Answer {
         decimals: Some(18),
         undecoded: true,
         unexplained: true,
+        negative: false,
     };
     Answer::Holdings { rows: vec![gold, Holding { token: LEAD, amount: amount(OVERDRAWN), ..Holding::default() }] }
 }

@@ -452,7 +452,8 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
                 sum.add(&warnings);
                 next = text.map(|text| text.parse().unwrap());
             }
-            let (holdings::Warnings { undecoded, unexplained }, tokens) = (sum, if token.is_some() { 1 } else { 2 });
+            let (holdings::Warnings { undecoded, unexplained, .. }, tokens) =
+                (sum, if token.is_some() { 1 } else { 2 });
             assert_eq!(
                 [undecoded.wallet_events, unexplained.wallet_events, undecoded.tokens, unexplained.tokens],
                 [2, tokens, tokens, tokens],

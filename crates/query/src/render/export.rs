@@ -15,6 +15,8 @@ use std::{collections::HashSet, sync::Arc};
 
 /// The key of the bound, as JSON, in a Parquet file's metadata.
 const BOUND_KEY: &str = "ledgerproof.bound";
+/// The same for the list of warnings, if there are any.
+const WARNINGS_KEY: &str = "ledgerproof.warnings";
 /// A row group is held in memory until it is full.
 const ROW_GROUP_ROWS: usize = 128 << 10;
 const ROW_GROUP_BYTES: usize = 64 << 20;
@@ -24,9 +26,13 @@ const WAITING_PARTS: usize = 4;
 impl Answer {
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
-            let mut out = Csv::new(self.columns.fields().iter().map(|field| field.name()), Some(self.bound));
+            // The heading can warn only of what was read for the first rows.
+            let mut next = self.batches.try_next().await?;
+            let found = self.findings.warning().map(|it| format!("; {}", it.briefly())).unwrap_or_default();
+            let mut out =
+                Csv::narrowed(self.columns.fields().iter().map(|field| field.name()), Some(self.bound), &found);
             let mut memory = self.memory.hold(0);
-            while let Some(batch) = self.batches.try_next().await? {
+            while let Some(batch) = next {
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
                 for row in 0..batch.num_rows() {
                     out.row(columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" }));
@@ -34,6 +40,7 @@ impl Answer {
                 let part = out.take();
                 memory.grow_to(WAITING_PARTS * part.len());
                 sender.send(part).await.ok();
+                next = self.batches.try_next().await?;
             }
             sender.send(out.take()).await.ok();
             Ok(())
@@ -69,6 +76,9 @@ impl Answer {
                 if !out.inner().is_empty() {
                     sender.send(std::mem::take(out.inner_mut()).into()).await.ok();
                 }
+            }
+            if let warnings @ [_, ..] = &self.warnings()[..] {
+                out.append_key_value_metadata(KeyValue::new(WARNINGS_KEY.into(), serde_json::to_string(warnings).ok()));
             }
             sender.send(out.into_inner().map_err(failed)?.into()).await.ok();
             Ok(())

@@ -49,6 +49,8 @@ impl Answer {
                 grow(&mut memory, out.len()).await?;
             }
             close(b']', &mut out);
+            out.extend(br#","warnings":"#);
+            write_value(&self.warnings(), &mut out);
             out.push(b'}');
             Ok(out)
         })

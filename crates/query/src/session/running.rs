@@ -72,7 +72,7 @@ impl Session {
         let (json_bytes, memory) = (engine.config.json_bytes, self.memory.clone());
         // The same question would get other rows later.
         let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
-        Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
+        Ok(Answer { bound, columns, batches, findings: self.findings.clone(), threads, json_bytes, memory })
     }
 }
 

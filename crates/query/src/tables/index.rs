@@ -4,11 +4,11 @@ mod calls;
 
 use super::registries::{batch, bytes, integers, lazy, texts};
 use crate::threads::{each_on, forward, produce_on, run_on};
-use crate::{Ask, At, Bound, Edge, Every, Extent, QueryError, Snapshot};
+use crate::{Ask, At, Bound, Edge, Every, Extent, Findings, QueryError, Snapshot};
 use admission::{Account, Held};
 use corvid::{Address, Height};
 use datafusion::arrow::array::{
-    ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder, TimestampMillisecondArray,
+    ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder, TimestampMillisecondArray,
 };
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
@@ -145,9 +145,18 @@ impl List {
                     .collect()
             }
         };
-        [vec![("token", ADDRESS)], own, vec![("undecoded", Boolean), ("unexplained", Boolean)]].concat()
+        let marks = vec![("undecoded", Boolean), ("unexplained", Boolean), (NEGATIVE, Boolean)];
+        let key = if let List::Movements { .. } = self { vec![("movement_id", Utf8)] } else { Vec::new() };
+        [vec![("token", ADDRESS)], own, marks, key].concat()
+    }
+
+    /// The place of [`NEGATIVE`] among its fields. In a table, [`WALLET_EVENTS`] stand just before it.
+    fn negative_at(self) -> usize {
+        self.fields().iter().position(|field| field.0 == NEGATIVE).expect("every list has it")
     }
 }
+
+const NEGATIVE: &str = "negative";
 
 const WALLET_EVENTS: [(&str, DataType); 2] = [("undecoded_events", Int64), ("unexplained_events", Int64)];
 
@@ -160,6 +169,7 @@ pub(crate) struct Index {
     pub snapshot: Snapshot,
     pub user: User,
     pub memory: Account,
+    pub findings: Findings,
 }
 
 impl fmt::Debug for Index {
@@ -360,7 +370,9 @@ impl Call {
             }
             _ => vec![("fund", Utf8), ("wallet", ADDRESS), ("as_of", Utf8), ("block", Int64)],
         };
-        [keys, self.list(0).fields(), WALLET_EVENTS.to_vec()].concat()
+        let own = self.list(0).fields();
+        let (before, after) = own.split_at(self.list(0).negative_at());
+        [&keys, before, &WALLET_EVENTS, after].concat()
     }
 
     /// Each list that an owner gets: its bound, how that was written, and its first block.
@@ -449,7 +461,12 @@ impl Call {
         let fields = self.fields();
         let keys = fields[..fields.len() - columns.len() - WALLET_EVENTS.len()].iter().map(key);
         let counts = wallet_events.map(|count| integers(repeat_n(Some(count), rows)));
-        keys.chain(columns.into_iter().map(|cells| cells.0)).chain(counts).collect()
+        let mut before = Vec::from_iter(columns.into_iter().map(|cells| cells.0));
+        let after = before.split_off(job.list.negative_at());
+        if after[0].as_boolean().has_true() {
+            self.index.findings.note_negative_balance();
+        }
+        keys.chain(before).chain(counts).chain(after).collect()
     }
 }
 

@@ -25,6 +25,8 @@ pub struct WholeTransfer {
     pub amount: U256,
     /// Of an ERC-1155 event, which gives one transfer for each item that it moves.
     pub item: Option<U256>,
+    /// Its place in an ERC-1155 batch, and otherwise 0.
+    pub batch_index: u32,
 }
 
 impl Reader<'_> {
@@ -101,7 +103,7 @@ fn pick(wanted: Amounts<'_>, page: &Page, found: &mut Vec<WholeTransfer>) -> Res
     let (numbers, mut room) = (Vec::from_iter(0..page.cut.events), Unpacked::default());
     for (&number, event) in numbers.iter().zip(page.events(&numbers, &mut room)?) {
         let position = page.position(number);
-        let mut add = |form, [sender, recipient]: [&[u8; 20]; 2], amount: &[u8; 32], item: Option<&[u8; 32]>| {
+        let mut add = |form, [sender, recipient]: [&[u8; 20]; 2], amount: &[u8; 32], item: Option<&[u8; 32]>, nth| {
             found.extend(wanted.binary_search(&(position.block, *item.unwrap_or(amount))).map(|_| WholeTransfer {
                 position,
                 tx_hash: event.tx_hash.into(),
@@ -111,13 +113,14 @@ fn pick(wanted: Amounts<'_>, page: &Page, found: &mut Vec<WholeTransfer>) -> Res
                 recipient: recipient.into(),
                 amount: U256::from_be_bytes(*amount),
                 item: item.map(|id| U256::from_be_bytes(*id)),
+                batch_index: nth,
             }));
         };
         if let Some(moved) = event.movement() {
-            add(moved.form, [moved.sender, moved.recipient], moved.value, None);
+            add(moved.form, [moved.sender, moved.recipient], moved.value, None, 0);
         } else if let Some(moved) = event.multi_transfer() {
-            for (id, amount) in moved.ids.iter().zip(moved.amounts) {
-                add(Form::MultiToken, [moved.sender, moved.recipient], amount, Some(id));
+            for ((id, amount), nth) in moved.ids.iter().zip(moved.amounts).zip(0..) {
+                add(Form::MultiToken, [moved.sender, moved.recipient], amount, Some(id), nth);
             }
         }
     }

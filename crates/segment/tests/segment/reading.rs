@@ -198,14 +198,15 @@ async fn check_picks(blocks: &[VerifiedBlock], stored: &Stored, steps: &[usize])
         let one = |form, parties: [&[u8; 20]; 2], amount: &[u8; 32], item: Option<[u8; 32]>| {
             let ([sender, recipient], amount, item) =
                 (parties.map(Address::from), U256::from_be_bytes(*amount), item.map(U256::from_be_bytes));
-            WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item }
+            WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item, batch_index: 0 }
         };
         let mut all =
             Vec::from_iter(event.movement().map(|it| one(it.form, [it.sender, it.recipient], it.value, None)));
         if let Some(it) = event.multi_transfer() {
             let item =
                 |(&id, amount)| one(corvid::token::Form::MultiToken, [it.sender, it.recipient], amount, Some(id));
-            all.extend(it.ids.iter().zip(it.amounts).map(item));
+            let items = it.ids.iter().zip(it.amounts).map(item);
+            all.extend(items.zip(0..).map(|(item, batch_index)| WholeTransfer { batch_index, ..item }));
         }
         all
     };

@@ -2,10 +2,10 @@
 
 import { get } from "./api.js";
 import { field, form, h, submitButton } from "./dom.js";
-import { count, moment, plural } from "./format.js";
+import { count, moment } from "./format.js";
 import { askedParams, current, go, href, isEdited, remember } from "./route.js";
 import { BEGINNING, askedAt, listsOf, subjectHref } from "./links.js";
-import { notice } from "./states.js";
+import { notice, warningList } from "./states.js";
 import { shortHex } from "./values.js";
 
 const DATE = /^\d{4}-\d\d-\d\d$/;
@@ -150,8 +150,6 @@ export const pinned = (stamp) => ({
   decoder_version: `${stamp.decoder_version}:${stamp.decoder_digest}`,
 });
 
-const LACKS_NATIVE_COIN = "This leaves out the native coin, which has no events. “ledgerproof balances” shows it.";
-
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
 
@@ -181,9 +179,8 @@ export function bounded(stamp, ...content) {
     ),
     listsWarning(stamp),
     ownEndRemark(),
-    stamp.lacks_native_coin && h("p", { class: "remark" }, LACKS_NATIVE_COIN),
-    "unexplained" in stamp && unexplainedWarning(stamp),
-    "undecoded" in stamp && undecodedRemark(stamp.undecoded),
+    warningList(stamp.warnings),
+    "unexplained" in stamp && behindWarnings(stamp),
     ...content,
     kind === "provisional" && h("footer", {}, readsPresent ? verdict : "⚠ Provisional, not certified"),
   );
@@ -206,41 +203,23 @@ function listsWarning(stamp) {
   return lists !== listsOf(stamp) && notice("warning", headline, "These figures follow the new one, and may differ.");
 }
 
-/** @type {(answer: Answer) => Child} */
-function unexplainedWarning(answer) {
+/** @type {(answer: Answer) => Child} Leads to the events that the warnings count, and explains the tokens' marks. */
+function behindWarnings(answer) {
   const { wallet_events: events, tokens } = answer.unexplained;
-  if (!events && !tokens) return null;
   const { fund, wallet, tab, at, zone, period, token: asked } = askedAt(answer);
   // The chart's answer is of every token, whichever is drawn.
   const token = tab === "chart" || tab === "reconcile" ? undefined : asked;
   const [provisional, lists] = [!answer.certified, listsOf(answer)];
-  const list = subjectHref({ fund, wallet, token, tab: "unexplained", at, zone, period, provisional, lists });
-  const summary = { fund, wallet, token, at, zone, period, provisional, lists };
-  return notice(
-    "warning",
-    "Events that are in no balance may have moved one",
+  const question = { fund, wallet, token, at, zone, period, provisional, lists };
+  const link = (/** @type {string} */ tab, /** @type {string} */ label) =>
+    h("a", { href: fund || wallet ? subjectHref({ ...question, tab }) : href(tab, question) }, label);
+  const parts = [
+    events > 0 && h("span", {}, `The unexplained events${token ? " of this token" : ""} that name these wallets:`),
     events > 0 &&
-      h(
-        "p",
-        {},
-        `These wallets are named in ${plural(events, "unexplained event")}${token ? " of this token" : ""}. `,
-        fund || wallet ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
-        " · ",
-        h(
-          "a",
-          { href: fund || wallet ? subjectHref({ ...summary, tab: "warnings" }) : href("warnings", summary) },
-          "See what would explain them",
-        ),
-      ),
-    tokens > 0 && `‡ marks ${plural(tokens, "token")} with unexplained events, and leads to them.`,
-  );
-}
-
-/** @type {(undecoded: Answer["undecoded"]) => Child} */
-function undecodedRemark({ wallet_events: events, tokens }) {
-  const remarks = [
-    events > 0 && `These wallets are named in ${plural(events, "event")} that no ABI explains.`,
-    tokens > 0 && `† marks ${plural(tokens, "token")} with events that no ABI explains.`,
-  ].filter(Boolean);
-  return remarks.length > 0 && h("p", { class: "remark" }, `${remarks.join(" ")} Such events are in no balance.`);
+      (fund || wallet ? link("unexplained", "List them") : h("span", {}, "Each fund’s page lists its own.")),
+    events > 0 && link("warnings", "See what would explain them"),
+    tokens > 0 && h("span", {}, "‡ marks a token with unexplained events, and leads to them."),
+    answer.undecoded.tokens > 0 && h("span", {}, "† marks a token with undecoded events."),
+  ];
+  return parts.some(Boolean) && h("p", { class: "remark links" }, ...parts);
 }

@@ -7,7 +7,7 @@ import { count, day, moment, scaled } from "./format.js";
 import { tabHref } from "./links.js";
 import { MOST_TOKENS } from "./paging.js";
 import { amend } from "./route.js";
-import { empty, load } from "./states.js";
+import { empty, load, warningList } from "./states.js";
 import { table } from "./table.js";
 import { amount, bySymbol, symbolOf } from "./values.js";
 
@@ -66,12 +66,24 @@ export function chartTab(panel, { fund, wallet, at, after, period, token, token_
       load(figure, signal, async (signal) => {
         const params = { fund, wallet, after, period, provisional, ...asset, ...pinned(answer) };
         /** @type {Stamp & Omit<Token, "token"> & { points: Point[] }} */
-        const { points, symbol, decimals, block_hash: hash } = await get("console/balances", { params, signal });
+        const {
+          points,
+          symbol,
+          decimals,
+          block_hash: hash,
+          warnings,
+        } = await get("console/balances", { params, signal });
         if (hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);
         // The holdings name only the tokens that are held at the end.
         const named = { ...chosen, symbol, decimals };
         option.text = nameOf(named);
-        return h("div", {}, h("div", { class: "scroll" }, plot(points, named)), pointTable(points, named));
+        return h(
+          "div",
+          {},
+          warningList(warnings),
+          h("div", { class: "scroll" }, plot(points, named)),
+          pointTable(points, named),
+        );
       });
     }
 

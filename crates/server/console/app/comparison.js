@@ -164,7 +164,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
 
 /** @type {(compared: Compared<Reconciled<unknown>>, counts: string) => Child[]} The verdict, and all that was not compared. */
 export function remarks({ answer, headers, files: { books } }, counts) {
-  const { agrees, warnings, breaks, funds, certified, materiality } = answer;
+  const { agrees, breaks, funds, certified, materiality } = answer;
   const small = materiality?.totals.reduce((sum, total) => sum + total.count, -breaks.length);
   const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts} Amounts are shown in whole tokens.`;
   const agreement = `The books agree with the ${certified ? "" : "provisional "}chain`;
@@ -177,7 +177,6 @@ export function remarks({ answer, headers, files: { books } }, counts) {
     agrees
       ? notice(certified ? "good" : "warning", agreement + but, extent, omitted(answer.not_in_books))
       : notice("bad", disagreement, extent, omitted(answer.not_in_books)),
-    ...warnings.map((warning) => notice("warning", warning)),
     lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),
     skipped.has("count") &&
       notice("warning", others, `The most like this one: ${visible(skipped.getAll("fund").join(", "))}.`),

@@ -7,14 +7,14 @@ import { count, plural, visible } from "./format.js";
 import { addressLink } from "./links.js";
 import { filePicker } from "./picker.js";
 import { sharing } from "./sharing.js";
-import { cancel, empty, load, notice } from "./states.js";
+import { cancel, empty, load, notice, warningList } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
 /** @typedef {{ fund: string, wallet: string, from_block: number, to_block: number | null }} FundRow */
 /**
  * @typedef {{ funds: number, new_funds: string[], added: FundRow[], removed: FundRow[], rows_added: number,
- *   rows_removed: number, shared_wallets: SharedWallet[] }} Preview
+ *   rows_removed: number, shared_wallets: SharedWallet[], warnings: string[] }} Preview
  */
 
 /** @type {Column<FundRow>[]} */
@@ -83,6 +83,7 @@ function describe({ new_funds: fresh, rows_added: more, rows_removed: fewer, ...
     notice(fewer ? "warning" : "good", headline, ...remarks, action),
     listed("Removed", found.removed, fewer),
     listed("Added", found.added, more),
+    warningList(found.warnings),
     sharing(found.shared_wallets),
   ];
 }

@@ -29,23 +29,42 @@ export const POSITION_COLUMN = {
 
 /** @typedef {{ answer: Stamp & Record<string, any>, rows: any[] }} Fetched */
 
+/** A warning that has a count, which stands between its first two parts. */
+const COUNTED = /^([^:]*: )(\d+)(\. .*)$/;
+
+/**
+ * Keeps one of the warnings that differ only in their counts.
+ * @type {(lists: (string[] | undefined)[], combine: (a: number, b: number) => number) => string[]}
+ */
+function merged(lists, combine) {
+  /** @type {Map<string, [amount: number, more: string]>} */
+  const found = new Map();
+  for (const line of lists.flatMap((lines) => lines ?? [])) {
+    const [, what = line, amount = "0", more = ""] = COUNTED.exec(line) ?? [];
+    found.set(what, [combine(Number(amount), found.get(what)?.[0] ?? 0), more]);
+  }
+  return [...found].map(([what, [amount, more]]) => `${what}${amount || ""}${more}`);
+}
+
 /** @type {(answer: Fetched["answer"], earlier: Fetched["answer"]) => void} */
 function addWarnings(answer, earlier) {
   for (const kind of ["undecoded", "unexplained"].filter((kind) => kind in answer)) {
     answer[kind].wallet_events += earlier[kind].wallet_events;
     answer[kind].tokens += earlier[kind].tokens;
   }
+  answer.warnings = merged([earlier.warnings, answer.warnings], (a, b) => a + b);
 }
 
 /**
- * One token's warnings are those of its holding, so that every tab gives the same.
- * @type {(known: Stamp | undefined, stamp: Stamp, question: Question, signal: AbortSignal) => Promise<object>}
+ * One token's list also has the warnings of its holding, so that every tab gives the same.
+ * @type {(answer: Fetched["answer"], held: Answer) => Fetched["answer"]}
  */
-async function warningsOfToken(known, stamp, { fund, wallet, token, provisional }, signal) {
-  const params = { fund, wallet, token, provisional, ...pinned(stamp) };
-  const { undecoded, unexplained } = /** @type {Answer} */ (known ?? (await get("holdings", { params, signal })));
-  return { undecoded, unexplained };
-}
+const withWarningsOf = (answer, { undecoded, unexplained, warnings }) => ({
+  ...answer,
+  undecoded,
+  unexplained,
+  warnings: merged([warnings, answer.warnings], Math.max),
+});
 
 /**
  * Shows one page at a time, as `draw` draws it.
@@ -59,6 +78,8 @@ async function warningsOfToken(known, stamp, { fund, wallet, token, provisional 
 function inPages(panel, { call, name, limit, labels, addsUp }, question, page, draw) {
   /** @type {Fetched[]} */
   const pages = [];
+  /** @type {Answer | undefined} */
+  let held;
 
   async function fetchPage(/** @type {number} */ nth, /** @type {AbortSignal} */ signal) {
     /** @type {Params} */
@@ -67,14 +88,15 @@ function inPages(panel, { call, name, limit, labels, addsUp }, question, page, d
     while (!pages[nth]) {
       /** @type {Fetched["answer"]} */
       const answer = await get(call, { params: { ...params, limit }, signal });
-      if (addsUp && question.token && (question.fund || question.wallet))
-        Object.assign(answer, await warningsOfToken(earlier, answer, question, signal));
-      else if (earlier && addsUp) addWarnings(answer, earlier);
+      const { fund, wallet, token, provisional } = question;
+      if (addsUp && token && (fund || wallet))
+        held ??= await get("holdings", { params: { fund, wallet, token, provisional, ...pinned(answer) }, signal });
+      if (earlier && addsUp) addWarnings(answer, earlier);
       earlier = answer;
       if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name] };
       params = { cursor: answer.next };
     }
-    return pages[nth];
+    return held ? { ...pages[nth], answer: withWarningsOf(pages[nth].answer, held) } : pages[nth];
   }
 
   /** @type {(nth: number, pressed?: number) => Promise<void>} The button that was `pressed` keeps the focus. */

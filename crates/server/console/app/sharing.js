@@ -1,9 +1,8 @@
-// Warns of the wallets that several funds own at once.
+// Lists the wallets that several funds own at once.
 
 import { h } from "./dom.js";
-import { plural, visible } from "./format.js";
+import { visible } from "./format.js";
 import { addressLink } from "./links.js";
-import { notice } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
@@ -19,6 +18,5 @@ export function sharing(rows) {
   if (rows.length === 0) return null;
   const words = (/** @type {SharedWallet} */ row) => `${row.wallet} ${visible(row.funds.join(" "))}`;
   const { element } = pagedTable({ name: "shared wallets", columns: COLUMNS, rows, none: "", words });
-  const headline = `Several funds own ${plural(rows.length, "wallet")} at once`;
-  return h("div", {}, notice("warning", headline, "Each of them counts such a wallet in full."), element);
+  return h("div", {}, h("h2", {}, "Shared wallets"), element);
 }

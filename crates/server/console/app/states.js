@@ -25,6 +25,15 @@ const HEADLINES = {
   unreachable: "This node does not answer",
 };
 
+/** @type {(lines?: string[]) => Child} The node's warnings, in its own words. The first sentence of each stands out. */
+export function warningList(lines = []) {
+  const shown = lines.map((line) => {
+    const [headline, ...rest] = line.replace(/`(.*?)`/g, "“$1”").split(/(?<=\.) /);
+    return h("p", {}, h("strong", {}, headline), ` ${rest.join(" ")}`);
+  });
+  return shown.length > 0 && h("div", { class: "notice warning warnings", role: "status" }, ...shown);
+}
+
 /** @type {(tone: "good" | "warning" | "bad", headline: string, ...details: Child[]) => HTMLElement} */
 export const notice = (tone, headline, ...details) =>
   h(

@@ -54,8 +54,11 @@ export function tokenName(token, stamp, link) {
   const name = link ? h("a", { href: link }, symbol) : symbol;
   const marks = [token.undecoded && mark, token.unexplained && unexplainedMark(token.token, stamp)];
   const id = token.token_id ?? token.moved_id;
-  return h("span", {}, name, ...marks, rule, id && h("span", { class: "item" }, ` item ${id}`));
+  return h("span", {}, name, ...marks, rule, id && h("span", { class: "item" }, ` item ${id}`), negativeMark(token));
 }
+
+/** @type {(row: { negative?: boolean }) => Child} */
+export const negativeMark = ({ negative }) => negative && h("strong", { class: "negative" }, " negative balance");
 
 /** @type {(token: string, stamp: Stamp) => HTMLElement} */
 function unexplainedMark(token, stamp) {
@@ -86,7 +89,8 @@ export const BALANCE_COLUMN = {
 };
 
 /** @type {(token: Token) => string} */
-export const tokenWords = ({ token, symbol, token_id: id }) => `${token} ${symbol ?? ""} ${id ? `item ${id}` : ""}`;
+export const tokenWords = ({ token, symbol, token_id: id, negative }) =>
+  `${token} ${symbol ?? ""} ${id ? `item ${id}` : ""} ${negative ? "negative" : ""}`;
 
 /** @type {<T extends Token & Dated>(tokens: T[]) => T[]} Within an interval. Unlisted tokens come last, and their items after all. */
 export const bySymbol = (tokens) =>

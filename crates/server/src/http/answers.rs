@@ -22,9 +22,9 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use holdings::{Books, Cursor};
+use holdings::{Books, Cursor, Warnings};
 use import::BooksFile;
-use ledger::Pin;
+use ledger::{Pin, warning};
 use query::{Ask, Bound, Extent, Extra, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -51,20 +51,27 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .merge(super::reconcile::routes())
 }
 
-/// `body` as JSON, beside the fields that name its bound.
-fn stamped(bound: &Bound, body: impl Serialize) -> Result<Response> {
-    Ok(with_stamp(bound.stamp(), body))
+/// `body` as JSON, beside the fields that name its bound, and the words of its `counts`.
+fn stamped(bound: &Bound, counts: &Warnings, body: impl Serialize) -> Result<Response> {
+    Ok(with_warnings(bound.stamp(), warning::lines(counts.list()), body))
 }
 
+/// An answer that has only the warnings of its bound.
 pub fn with_stamp(stamp: Stamp, body: impl Serialize) -> Response {
+    with_warnings(stamp, Vec::new(), body)
+}
+
+pub fn with_warnings(stamp: Stamp, own: Vec<String>, body: impl Serialize) -> Response {
     #[derive(Serialize)]
     struct Stamped<'a, T> {
         #[serde(flatten)]
         stamp: &'a Stamp,
         #[serde(flatten)]
         body: T,
+        warnings: Vec<String>,
     }
-    bounded(stamp, Json(Stamped { stamp: &stamp, body }))
+    let warnings = [warning::lines(warning::of_bound(&stamp)), own].concat();
+    bounded(stamp, Json(Stamped { stamp: &stamp, body, warnings }))
 }
 
 /// How the query log names a request that came with a file.
@@ -170,7 +177,7 @@ enum Format {
 /// One read-only SQL query.
 #[utoipa::path(post, path = "/v1/sql", request_body = SqlRequest, responses(
     (status = OK, content((Object = "application/json"), (String = "text/csv"), ("application/vnd.apache.parquet")),
-        description = "The bound, `columns` and `rows`; or a CSV or Parquet file. \
+        description = "The bound, `columns`, `rows` and `warnings`; or a CSV or Parquet file. \
         A stream that fails ends with an `INCOMPLETE_EXPORT` line, and is broken off."),
     ApiError,
 ))]
@@ -218,7 +225,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
 }
 
 /// A page, which says so if its list is of one token, or starts after block 0.
-fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<Response> {
+fn stamped_page(bound: &Bound, cursor: &Cursor, counts: &Warnings, page: impl Serialize) -> Result<Response> {
     #[derive(Serialize)]
     struct Page<T> {
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -226,7 +233,7 @@ fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<
         #[serde(flatten)]
         page: T,
     }
-    stamped(bound, Page { narrowed: Narrowed::to(cursor.only, cursor.period_start), page })
+    stamped(bound, counts, Page { narrowed: Narrowed::to(cursor.only, cursor.period_start), page })
 }
 
 fn books_table(books: &Books) -> Result<Extra> {
@@ -238,8 +245,8 @@ fn books_table(books: &Books) -> Result<Extra> {
 
 /// The balances of a fund or a wallet: all of them, one `token`'s, or a page if there is a `limit` or a `cursor`.
 #[utoipa::path(get, path = "/v1/holdings", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `holdings` (`token`, `token_id` and `amount` of each), `undecoded`, \
-        `unexplained`, and in a page `next`. A long answer is streamed, and broken off if it fails."),
+    (status = OK, body = Object, description = "The bound, `holdings` (`token`, `token_id`, `amount` and perhaps `negative` of each), \
+        `warnings`, their counts `negative_balances`, `undecoded` and `unexplained`, and in a page `next`. A long answer is streamed, and broken off if it fails."),
     ApiError,
 ))]
 async fn get_holdings(
@@ -276,12 +283,13 @@ async fn get_holdings(
             let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
             let as_of = as_of(&bound);
             if let Some(asset) = question.asset(&caller, bound.tokens_version)? {
-                return stamped(&bound, node.holdings.holding(&as_of, &subject, asset).await?);
+                let balances = node.holdings.holding(&as_of, &subject, asset).await?;
+                return stamped(&bound, &balances.warnings, &balances);
             }
             if !is_paged {
                 let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject, omits_items));
                 let reply = parts::reply(
-                    Marked { rest: stamp, omits_items },
+                    (stamp, Marked { rest: (), omits_items }),
                     "holdings",
                     rows.await?,
                     version,
@@ -297,24 +305,25 @@ async fn get_holdings(
     };
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
     let page = node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?;
-    stamped(&bound, Marked { rest: page, omits_items: cursor.omits_items() })
+    stamped(&bound, &page.warnings, Marked { rest: &page, omits_items: cursor.omits_items() })
 }
 
 /// A page of a fund's balances by wallet, of one `token` or all.
 #[utoipa::path(get, path = "/v1/holdings/wallets", params(Question), responses(
     (status = OK, body = Object, description = "The bound, `holdings` (`wallet`, `token` and `amount` of each), \
-        `undecoded`, `unexplained`, and `next`: a cursor, or null."),
+        the marks and `warnings` of holdings, and `next`: a cursor, or null."),
     ApiError,
 ))]
 async fn holdings_by_wallet(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let (bound, cursor) = question.page_by_wallet(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped_page(&bound, &cursor, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
+    let page = node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?;
+    stamped_page(&bound, &cursor, &page.warnings, &page)
 }
 
 /// A roll-forward from `after` through `at`: of each token, of one `token`, or a page if there is a `limit` or a `cursor`.
 #[utoipa::path(get, path = "/v1/statement", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `from_block`, `undecoded`, `unexplained`, and `lines`: \
+    (status = OK, body = Object, description = "The bound, `from_block`, the marks and `warnings` of holdings, and `lines`: \
         `token`, `opening`, `in`, `out`, `joined`, `left`, `closing` and `internal` of each."),
     ApiError,
 ))]
@@ -326,8 +335,6 @@ async fn statement(
 ) -> Result<Response> {
     #[derive(Serialize)]
     struct Head {
-        #[serde(flatten)]
-        stamp: Stamp,
         from_block: corvid::Height,
     }
     if let Some(every) = question.every {
@@ -339,20 +346,21 @@ async fn statement(
             cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
         }
         let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-        return stamped(&bound, node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?);
+        let page = node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?;
+        return stamped(&bound, &page.statement.warnings, &page);
     }
     let subject = question.subject(&caller)?;
     let Extent { from_block, bound, .. } = question.extent(&node, &caller).await?;
     let stamp = bound.stamp();
     if let Some(asset) = question.asset(&caller, bound.tokens_version)? {
         let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, asset).await?;
-        return stamped(&bound, line);
+        return stamped(&bound, &line.warnings, &line);
     }
     let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;
     Ok(bounded(
         stamp,
         parts::reply(
-            Head { stamp, from_block },
+            (stamp, Head { from_block }),
             "lines",
             lines,
             version,
@@ -365,8 +373,8 @@ async fn statement(
 
 /// A page of movements with running balances, from `after` through `at`. Any node can give the next page.
 #[utoipa::path(get, path = "/v1/movements", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `movements`, `undecoded`, `unexplained`, and `next`: a \
-        cursor, or null."),
+    (status = OK, body = Object, description = "The bound, `movements` (each with its key, `movement_id`), the marks and \
+        `warnings` of holdings, and `next`: a cursor, or null."),
     ApiError,
 ))]
 async fn movements(
@@ -377,7 +385,8 @@ async fn movements(
 ) -> Result<Response> {
     let (bound, cursor) = question.page(&node, &caller, Start::OfPeriod).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped_page(&bound, &cursor, node.holdings.movements(&as_of(&bound), &cursor, limit, &pass.memory()).await?)
+    let page = node.holdings.movements(&as_of(&bound), &cursor, limit, &pass.memory()).await?;
+    stamped_page(&bound, &cursor, &page.warnings, &page)
 }
 
 /// The unexplained events by contract and by event: of a fund, a wallet or a token, or else of all the user's funds.
@@ -399,7 +408,8 @@ async fn unexplained_summary(
         (None, None) => caller.visible_funds(bound.funds_version).map(of_fund).collect(),
         _ => vec![first.clone()],
     };
-    stamped_page(&bound, &first, node.holdings.summarise(&as_of, lists, &pass.memory()).await?)
+    let summary = node.holdings.summarise(&as_of, lists, &pass.memory()).await?;
+    stamped_page(&bound, &first, &Warnings::default(), summary)
 }
 
 /// A page of the events behind the mark `unexplained`: those that name a fund or wallet, those of a token, or both.
@@ -411,5 +421,6 @@ async fn unexplained_summary(
 async fn unexplained(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let (bound, cursor) = question.page(&node, &caller, Start::OfHistory).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped_page(&bound, &cursor, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
+    let page = node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?;
+    stamped_page(&bound, &cursor, &Warnings::default(), page)
 }

@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::{Holding, Label, MOST_PARTS_AHEAD, Parts, Rows, Warnings};
+use ledger::{Stamp, warning};
 use serde::Serialize;
 use std::io::Write;
 use std::sync::LazyLock;
@@ -47,7 +48,7 @@ pub fn balances(rows: Rows) -> Vec<u8> {
 /// What serde writes, in a quarter of the time if the token is not listed.
 #[inline]
 fn write_balance(row: &Holding, text: &mut Vec<u8>) {
-    let Holding { token, token_id, amount, label: Label { symbol, decimals, rule, marks } } = row;
+    let Holding { token, token_id, amount, label: Label { symbol, decimals, rule, marks, negative } } = row;
     if symbol.is_some() || rule.is_some() || *decimals != token_id.map(|_| 0) {
         return serde_json::to_writer(text, row).expect("rows are plain data");
     }
@@ -67,12 +68,23 @@ fn write_balance(row: &Holding, text: &mut Vec<u8>) {
     if marks.unexplained {
         text.extend_from_slice(br#","unexplained":true"#);
     }
+    if *negative {
+        text.extend_from_slice(br#","negative":true"#);
+    }
     text.push(b'}');
 }
 
-/// The fields of `head`, the rows under the name `list`, and the warnings.
+#[derive(Serialize)]
+struct Head<T> {
+    #[serde(flatten)]
+    stamp: Stamp,
+    #[serde(flatten)]
+    own: T,
+}
+
+/// The bound, the fields of `own`, the rows under the name `list`, and the warnings.
 pub async fn reply(
-    head: impl Serialize,
+    (stamp, own): (Stamp, impl Serialize),
     list: &str,
     mut parts: Parts<Vec<u8>>,
     version: Version,
@@ -81,23 +93,23 @@ pub async fn reply(
 ) -> Result<Response> {
     let is_large = parts.size_hint().0 >= MOST_PARTS_AHEAD;
     let place = is_large.then(|| PLACES.account(user).try_hold(1)).transpose()?;
-    let mut start = serde_json::to_vec(&head).expect("a bound is plain data");
+    let mut start = serde_json::to_vec(&Head { stamp, own }).expect("a bound is plain data");
     start.pop();
     start.extend(format!(",\"{list}\":[").bytes());
     let (first, second) = (parts.try_next().await?, parts.try_next().await?);
     let mut joiner = Joiner::default();
     start.extend(first.map(|part| joiner.rows(part)).unwrap_or_default());
     let Some(second) = second else {
-        start.extend(joiner.end());
+        start.extend(joiner.end(&stamp));
         return Ok(([(CONTENT_TYPE, JSON)], start).into_response());
     };
     let ahead = memory.try_hold(second.0.len() * MOST_PARTS_AHEAD)?;
     let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = (&ahead, &place));
-    let rest = stream::try_unfold(Some((parts, joiner)), async |state| {
+    let rest = stream::try_unfold(Some((parts, joiner)), move |state| async move {
         let Some((mut parts, mut joiner)) = state else { return Ok::<_, ApiError>(None) };
         Ok(Some(match parts.try_next().await? {
             Some(part) => (joiner.rows(part), Some((parts, joiner))),
-            None => (joiner.end(), None),
+            None => (joiner.end(&stamp), None),
         }))
     });
     let text = stream::iter([Ok(start)]).chain(rest).map_ok(Bytes::from);
@@ -125,8 +137,15 @@ impl Joiner {
         array
     }
 
-    fn end(self) -> Vec<u8> {
-        let warnings = serde_json::to_vec(&self.warnings).expect("warnings are plain data");
+    fn end(self, stamp: &Stamp) -> Vec<u8> {
+        #[derive(Serialize)]
+        struct End {
+            #[serde(flatten)]
+            counts: Warnings,
+            warnings: Vec<String>,
+        }
+        let warnings = warning::lines(warning::of_bound(stamp).into_iter().chain(self.warnings.list()));
+        let warnings = serde_json::to_vec(&End { counts: self.warnings, warnings }).expect("warnings are plain data");
         [b"],", &warnings[1..]].concat()
     }
 }
@@ -137,6 +156,10 @@ mod tests {
     use holdings::HoldingsError;
     use serde_json::{Value, json};
 
+    fn head() -> (Stamp, ()) {
+        (Stamp { block: Some(7), ..Stamp::unbounded(&Default::default(), Default::default()) }, ())
+    }
+
     /// What is sent, and whether it ended well. Each part counts one undecoded event.
     async fn sent(parts: Vec<Option<Vec<u32>>>) -> (Vec<u8>, bool) {
         let part = |rows: Option<Vec<u32>>| {
@@ -146,7 +169,7 @@ mod tests {
         };
         let (parts, spool) = (stream::iter(parts).map(part).boxed(), Spool::new(std::env::temp_dir()));
         let memory = admission::Budget::new("memory", 1 << 30).account("ann");
-        let body = match reply(json!({"block": 7}), "rows", parts, Version::HTTP_11, &spool, ("ann", memory)).await {
+        let body = match reply(head(), "rows", parts, Version::HTTP_11, &spool, ("ann", memory)).await {
             Ok(reply) => reply.into_body(),
             Err(_) => return (Vec::new(), false),
         };
@@ -161,10 +184,16 @@ mod tests {
 
     #[test]
     fn a_balance_is_written_as_serde_writes_it() {
-        for (nth, amount) in (0..16).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
+        for (nth, amount) in (0..32).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
             let marks = holdings::Marks { undecoded: nth & 1 != 0, unexplained: nth & 2 != 0 };
             let (token_id, decimals) = (nth & 8 != 0).then_some((corvid::TokenId(corvid::U256::MAX), 0)).unzip();
-            let label = Label { symbol: (nth & 4 != 0).then(|| "A\"".into()), decimals, marks, ..Label::default() };
+            let label = Label {
+                symbol: (nth & 4 != 0).then(|| "A\"".into()),
+                decimals,
+                marks,
+                rule: None,
+                negative: nth & 16 != 0,
+            };
             let row = Holding { token: [0xa0 + nth; 20].into(), token_id, amount: amount.parse().unwrap(), label };
             let mut text = Vec::new();
             write_balance(&row, &mut text);
@@ -177,8 +206,7 @@ mod tests {
         let (spool, memory) = (Spool::new(std::env::temp_dir()), Budget::new("memory", 1 << 30));
         let ask = async |user, count| {
             let parts = stream::iter(0..count).map(|_| Ok((render(vec!["a".repeat(1 << 20)]), Warnings::default())));
-            reply(json!({"block": 7}), "rows", parts.boxed(), Version::HTTP_11, &spool, (user, memory.account(user)))
-                .await
+            reply(head(), "rows", parts.boxed(), Version::HTTP_11, &spool, (user, memory.account(user))).await
         };
         let mut unread = Vec::new();
         while let Ok(answer) = ask("bob", MOST_PARTS_AHEAD).await {

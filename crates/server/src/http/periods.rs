@@ -2,7 +2,7 @@
 
 use super::App;
 use super::admitting::Pass;
-use super::answers::with_stamp;
+use super::answers::with_warnings;
 use super::body::Upload;
 use super::change::Change;
 use super::error::{ApiError, Result};
@@ -15,6 +15,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use holdings::{Restatements, Subject};
 use jiff::Timestamp;
+use ledger::warning::{self, Warning};
 use ledger::{Command, Ledger, Period, PeriodName, PeriodPins, PeriodTerms, Pin};
 use query::{Bound, Edge, Extent};
 use serde::{Deserialize, Serialize};
@@ -245,5 +246,6 @@ async fn restatements(
     });
     let (sides, from_block) = ([&closed, &now].map(as_of), statement.then_some(period.terms.from_block));
     let result = node.holdings.restatements(sides, subjects, from_block, &pass.memory()).await?;
-    Ok(block_in_place(|| with_stamp(now.stamp(), Reply { period, result })))
+    let negative = Warning::NegativeBalances(result.restatements.iter().filter(|row| row.negative).count() as u64);
+    Ok(block_in_place(|| with_warnings(now.stamp(), warning::lines([negative]), Reply { period, result })))
 }

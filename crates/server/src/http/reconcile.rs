@@ -5,7 +5,7 @@ pub mod transactions;
 
 use super::App;
 use super::admitting::Pass;
-use super::answers::with_stamp;
+use super::answers::with_warnings;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, Unread, compare, dated, with_lists};
@@ -18,6 +18,7 @@ use axum::extract::State;
 use axum::response::Response;
 use corvid::{Height, Span};
 use holdings::{Books, Reconciliation, SharedWallet, Warnings};
+use ledger::warning::{self, Warning};
 use policy::{Asked, PolicyParams};
 use query::Bound;
 use reconciliation::transactions::{Bridge, Counts, Reconciled};
@@ -73,11 +74,10 @@ struct Reply<Row, Own> {
 }
 
 impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row, Own> {
-    async fn send(mut self, bound: &Bound, assessment: fn(&Row) -> &Assessment) -> Response {
+    async fn send(mut self, bound: &Bound, own: Vec<Warning>, assessment: fn(&Row) -> &Assessment) -> Response {
         #[derive(Serialize)]
         struct Sent<Row, Own> {
-            #[serde(flatten)]
-            verdict: Verdict,
+            agrees: bool,
             #[serde(flatten)]
             reply: Reply<Row, Own>,
             #[serde(skip_serializing_if = "Option::is_none")]
@@ -89,8 +89,10 @@ impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row
                 self.breaks.sort_by_cached_key(|row| by_value(assessment(row)));
                 self.breaks.extract_if(.., |row| !assessment(row).is_break()).collect()
             });
-            let verdict = Verdict::new(self.breaks.len(), self.materiality.as_ref());
-            with_stamp(stamp, Sent { verdict, reply: self, set_aside })
+            let Verdict { agrees, mut warnings } = Verdict::new(self.breaks.len(), self.materiality.as_ref());
+            let shared = Warning::SharedWallets(self.shared_wallets.len() as u64);
+            warnings.extend(warning::lines(own.into_iter().chain([shared]).chain(self.warnings.list())));
+            with_warnings(stamp, warnings, Sent { agrees, reply: self, set_aside })
         })
         .await
     }
@@ -135,7 +137,7 @@ async fn reconcile(
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
     let reply = Reply { funds, own, breaks, materiality, not_in_books, warnings, shared_wallets };
     block_in_place(|| drop(books));
-    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment).await))
+    Ok(unread.noted_on(reply.send(&bound, Vec::new(), |row| &row.assessment).await))
 }
 
 /// Matches booked transactions with the movements from `after` through `at`: of every fund in the file, or only `fund`.
@@ -184,5 +186,6 @@ async fn reconcile_transactions(
     };
     let reply = Reply { funds: entries.len(), own, breaks, materiality, not_in_books, warnings, shared_wallets };
     block_in_place(|| drop(question));
-    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment).await))
+    let doubts = vec![Warning::MatchedWithoutHash(counts.without_hash), Warning::MatchedAsNetAmount(counts.netted)];
+    Ok(unread.noted_on(reply.send(&bound, doubts, |row| &row.assessment).await))
 }

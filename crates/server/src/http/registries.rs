@@ -15,6 +15,7 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use corvid::{Height, Span};
 use holdings::{HoldingsError, SharedWallet};
+use ledger::warning::{self, Warning};
 use ledger::{Abi, Command, DecoderVersion, Ledger, LedgerError, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,7 @@ struct FundsImported {
     /// Those that a fund of the file and another own at the same block: `wallet`, and the names of those `funds`.
     #[schema(value_type = Vec<Object>)]
     shared_wallets: Vec<SharedWallet>,
+    warnings: Vec<String>,
     dry_run: bool,
     #[serde(flatten)]
     changes: FundChanges,
@@ -119,7 +121,9 @@ async fn import_funds(
     let shared_wallets = block_in_place(|| {
         holdings::shared_wallets((&registry, version), Span::new(0, Height::MAX), |fund| names.contains(fund), |_| true)
     });
-    let imported = FundsImported { funds_version: current.0, funds, wallets, shared_wallets, dry_run, changes };
+    let warnings = warning::lines([Warning::SharedWallets(shared_wallets.len() as u64)]);
+    let imported =
+        FundsImported { funds_version: current.0, funds, wallets, shared_wallets, warnings, dry_run, changes };
     Ok(with_titles(&titles, Json(imported)))
 }
 

@@ -11,8 +11,8 @@ use axum::http::Version;
 use axum::response::Response;
 use corvid::{Address, Asset, Height};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdings::{Holding, Holdings, HoldingsError, Marks, Parts, StatementLine, Subject, Warnings};
-use query::{Every, Interval, Stamp};
+use holdings::{Holding, Holdings, HoldingsError, Label, Parts, StatementLine, Subject, Warnings};
+use query::{Every, Interval};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub trait Row: Serialize + Send + Sized + 'static {
         only: Option<Asset>,
         of: Interval,
     ) -> impl Future<Output = Listing<Self>> + Send;
-    fn marks(&self) -> (Address, Marks);
+    fn label(&self) -> (Address, &Label);
 }
 
 impl Row for Holding {
@@ -45,8 +45,8 @@ impl Row for Holding {
         Ok(stream::iter([Ok((found.holdings, found.warnings))]).boxed())
     }
 
-    fn marks(&self) -> (Address, Marks) {
-        (self.token, self.label.marks)
+    fn label(&self) -> (Address, &Label) {
+        (self.token, &self.label)
     }
 }
 
@@ -60,15 +60,13 @@ impl Row for StatementLine {
         Ok(stream::iter([Ok((found.lines, found.warnings))]).boxed())
     }
 
-    fn marks(&self) -> (Address, Marks) {
-        (self.token, self.label.marks)
+    fn label(&self) -> (Address, &Label) {
+        (self.token, &self.label)
     }
 }
 
 #[derive(Serialize)]
 struct Head<'a> {
-    #[serde(flatten)]
-    stamp: Stamp,
     from_block: Height,
     /// All of them, since one in which nothing is held has no row.
     intervals: Vec<Dated<'a, ()>>,
@@ -87,7 +85,7 @@ fn dated<T>(Interval { as_of, from_block, bound }: &Interval, row: T) -> Dated<'
     Dated { as_of, from_block: *from_block, block: bound.block, row }
 }
 
-/// The warnings are those through the bound, with each token that any interval has counted once.
+/// The warnings are those through the bound, with each token that any interval has counted once, and each negative row.
 pub async fn reply<T: Row>(
     node: &Node,
     caller: &Caller,
@@ -102,7 +100,7 @@ pub async fn reply<T: Row>(
     let (from_block, bound) = (extent.from_block, &extent.bound);
     let only = question.asset(caller, bound.tokens_version)?;
     let intervals = every.intervals(&*node.store, &extent, question.period).await?;
-    let head = Head { stamp: bound.stamp(), from_block, intervals: intervals.iter().map(|it| dated(it, ())).collect() };
+    let head = (bound.stamp(), Head { from_block, intervals: intervals.iter().map(|it| dated(it, ())).collect() });
 
     let (service, count) = (node.holdings.clone(), intervals.len());
     let lists = stream::iter(intervals.clone().into_iter().enumerate()).map(move |(nth, interval)| {
@@ -121,8 +119,9 @@ pub async fn reply<T: Row>(
         if is_last {
             warnings.add_wallets(&theirs);
         }
-        let marked = rows.iter().map(T::marks).filter(|&(token, marks)| marks.any() && counted.insert(token));
-        marked.for_each(|(_, marks)| warnings.count_token(marks));
+        let marked = rows.iter().map(T::label).filter(|&(token, label)| label.marks.any() && counted.insert(token));
+        marked.for_each(|(_, label)| warnings.count_token(label.marks));
+        warnings.negative_balances = theirs.negative_balances;
         (interval, rows, warnings)
     });
     let rows = rows.and_then(|(interval, rows, warnings)| {

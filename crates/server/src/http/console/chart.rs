@@ -6,6 +6,7 @@ use crate::sql_holdings::as_of;
 use corvid::{Asset, Height, Millis};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdings::{Amount, Subject};
+use ledger::warning::{self, Warning};
 use query::{Ask, At, Bound, Stamp};
 use serde::Serialize;
 
@@ -25,6 +26,8 @@ pub struct Series {
     #[serde(skip_serializing_if = "Option::is_none")]
     decimals: Option<u8>,
     points: Vec<Point>,
+    /// Only those of its points. The holdings beside it have the others.
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -32,6 +35,8 @@ struct Point {
     block: Height,
     time: Millis,
     amount: Amount,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    negative: bool,
 }
 
 impl Series {
@@ -51,13 +56,16 @@ impl Series {
             };
             let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;
             let held = node.holdings.holding(&as_of(&at), subject, asset).await?.holdings;
-            let amount = held.iter().find(|row| row.asset() == asset).map(|row| row.amount);
-            Ok::<_, ApiError>(Point { block, time: at.time, amount: amount.unwrap_or_default() })
+            let row = held.iter().find(|row| row.asset() == asset);
+            let (amount, negative) = row.map(|row| (row.amount, row.label.negative)).unwrap_or_default();
+            Ok::<_, ApiError>(Point { block, time: at.time, amount, negative })
         };
         let look_ups: Vec<_> = blocks.into_iter().map(point).collect();
-        let points = stream::iter(look_ups).buffered(CONCURRENT_LOOK_UPS).try_collect().await?;
+        let points: Vec<Point> = stream::iter(look_ups).buffered(CONCURRENT_LOOK_UPS).try_collect().await?;
         let listed = bound.view.tokens.get(&asset.token, bound.tokens_version);
         let (symbol, decimals) = listed.map(|it| (it.symbol.clone(), it.decimals)).unzip();
-        Ok(Self { stamp: bound.stamp(), symbol, decimals: asset.token_id.map(|_| 0).or(decimals), points })
+        let warnings =
+            warning::lines([Warning::NegativeBalances(points.iter().filter(|it| it.negative).count() as u64)]);
+        Ok(Self { stamp: bound.stamp(), symbol, decimals: asset.token_id.map(|_| 0).or(decimals), points, warnings })
     }
 }

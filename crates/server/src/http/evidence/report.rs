@@ -63,6 +63,7 @@ fn of_holdings(balances: Balances) -> (Answer, holdings::Warnings) {
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
         unexplained: row.label.marks.unexplained,
+        negative: row.label.negative,
     };
     let rows = balances.holdings.into_iter().map(row).collect();
     (Answer::Holdings { rows }, balances.warnings)
@@ -83,6 +84,7 @@ fn of_statement(statement: Statement) -> (Answer, holdings::Warnings) {
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
         unexplained: row.label.marks.unexplained,
+        negative: row.label.negative,
     };
     let (from_block, rows) = (statement.from_block, statement.lines.into_iter().map(row).collect());
     (Answer::Statement { from_block, rows }, statement.warnings)
@@ -141,6 +143,7 @@ pub fn of_reconciliation(
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
         unexplained: row.label.marks.unexplained,
+        negative: row.label.negative,
     };
     let (entries, books_hash) = kept_books(bound, books);
     let answer = Answer::Reconciliation {
@@ -206,7 +209,7 @@ fn unshared(
     bound: &Bound,
     subjects: impl IntoIterator<Item = Subject>,
     answer: Answer,
-    holdings::Warnings { undecoded, unexplained }: holdings::Warnings,
+    holdings::Warnings { undecoded, unexplained, negative_balances }: holdings::Warnings,
 ) -> Report {
     let funds = Vec::from_iter(subjects.into_iter().map(|subject| fund(bound, subject)));
     let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
@@ -219,6 +222,7 @@ fn unshared(
         decoder_digest: Some(stamp.decoder_digest),
         token_rules: Some(rules.list().into_iter().map(|(token, rule)| RuledToken { token, rule }).collect()),
         unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
+        negative_balances: Some(negative_balances).filter(|&count| count > 0),
         counts_items: bound.view.tokens.counts_items(bound.tokens_version),
         omits_ether_logs: rules.omits_ether_logs(),
         shared_wallets: funds.iter().all(|fund| fund.name.is_some()).then(Vec::new),
