@@ -107,6 +107,7 @@ class DoctoredRecords(unittest.TestCase):
         record = folder / "record.jsonl"
         (folder / "profile.toml").write_text(PROFILE)
         (folder / "extra.jsonl").write_text(extreme_events(1, HISTORY_BLOCKS))
+        os.environ.setdefault("LEDGERPROOF_CORES", "2")
         with demo(binary, folder, folder / "profile.toml", nodes=3) as cluster:
             load = Load(cluster, record, seed=1, provider=Provider("127.0.0.1"))
             load.prepare()

@@ -24,6 +24,13 @@ impl Site {
         Ok(Self { binary: found, dir: dir.canonicalize()?, family: Family::new()? })
     }
 
+    /// Tests run side by side, so their processes behave as on two cores, unless the environment names another number.
+    pub fn for_tests(binary: &Path, dir: &Path) -> Result<Self> {
+        let two = |name| (name, std::env::var(name).unwrap_or("2".into()));
+        let family = Family::with_variables(["LEDGERPROOF_CORES", "RAYON_NUM_THREADS"].map(two).into())?;
+        Ok(Self { family, ..Self::new(binary, dir)? })
+    }
+
     /// The product with these arguments, logging to `NAME.log`.
     pub fn process(&self, name: &str, arguments: &[&str]) -> Process {
         let command = [self.binary.display().to_string()].into_iter().chain(arguments.iter().map(|&word| word.into()));

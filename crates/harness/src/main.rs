@@ -286,7 +286,7 @@ async fn execute(command: Command) -> Result<()> {
         Command::Gap { remote, source, block } => gap::run(&remote.clients()?, &sources(&source)?, block).await,
         Command::Run(run) => run.all().await,
         Command::RunOne { scenario, binary, dir } => {
-            print!("{}", scenario::run(&Scenario::read(&scenario)?, &Site::new(&binary, &dir)?).await?);
+            print!("{}", scenario::run(&Scenario::read(&scenario)?, &Site::for_tests(&binary, &dir)?).await?);
             Ok(())
         }
         Command::Load(load) => load.run().await,

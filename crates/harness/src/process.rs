@@ -24,14 +24,20 @@ const TICKS_PER_SECOND: f64 = 100.0;
 #[derive(Debug)]
 pub struct Family {
     reaper: Child,
+    /// What its members have in their environment beside the harness's own.
+    variables: Vec<(&'static str, String)>,
 }
 
 impl Family {
     pub fn new() -> Result<Arc<Self>> {
+        Self::with_variables(Vec::new())
+    }
+
+    pub fn with_variables(variables: Vec<(&'static str, String)>) -> Result<Arc<Self>> {
         let mut reaper = Command::new("sh");
         reaper.args(["-c", "trap '' HUP; read line; kill -KILL 0"]).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        Ok(Arc::new(Self { reaper }))
+        Ok(Arc::new(Self { reaper, variables }))
     }
 }
 
@@ -78,6 +84,7 @@ impl Process {
             let log = File::options().create(true).append(true).open(&self.log)?;
             let mut command = Command::new(&self.command[0]);
             command.args(&self.command[1..]).process_group(self.family.reaper.id().try_into()?);
+            command.envs(self.family.variables.iter().cloned());
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             *child = Some(command.spawn().with_context(|| format!("cannot start {}", self.command[0]))?);
         }

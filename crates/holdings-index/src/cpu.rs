@@ -1,9 +1,8 @@
 //! Where a question's computing runs, so that a large answer never holds up a small one.
 
 use crate::shard::Shard;
-use std::{num::NonZero, sync::LazyLock};
-use tokio::runtime::{Builder, Runtime};
-use tokio::task::JoinSet;
+use runtime::Pool;
+use std::sync::LazyLock;
 
 /// Less than this is worked through on the async thread. It takes less time than changing threads.
 const INLINE_BYTES: usize = 32 << 10;
@@ -14,13 +13,7 @@ const LARGE_BYTES: usize = 4 << 20;
 /// Large answers give way to small ones, and backfill and wide SQL give way to them.
 pub const LARGE_NICENESS: i32 = 5;
 
-/// Some cores are left free, since a thread that wakes may otherwise wait for another's time slice to end.
-static LARGE: LazyLock<Runtime> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let mut pool = Builder::new_current_thread();
-    pool.thread_name("large-answers").max_blocking_threads(cores - cores / 4);
-    pool.on_thread_start(|| store::lower_priority(LARGE_NICENESS)).build().expect("it opens nothing")
-});
+static LARGE: LazyLock<Pool> = LazyLock::new(|| Pool::new("large-answers", LARGE_NICENESS, runtime::most_cores()));
 
 /// Runs `work`, which goes through about `bytes`.
 pub(crate) async fn blocking_unless_small<T: Send + 'static>(
@@ -35,7 +28,5 @@ pub async fn compute<T: Send + 'static>(bytes: usize, shard: Shard, work: impl F
     if bytes * shard.in_whole() < LARGE_BYTES {
         return blocking_unless_small(bytes, work).await;
     }
-    let mut task = JoinSet::new();
-    task.spawn_blocking_on(work, LARGE.handle());
-    task.join_all().await.remove(0)
+    LARGE.run(work).await
 }

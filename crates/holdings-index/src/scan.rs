@@ -17,7 +17,7 @@ use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
 use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use store::{Cache, Patience, Remote, RemoteTask, Store, blocking, cache, in_background, on_background_thread};
 use tokio::sync::Semaphore;
 
@@ -199,7 +199,7 @@ pub struct Scanning<'a> {
 
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
+        let segments = (runtime::cores() / 2).clamp(4, 8);
         let of_width = |width| (width, Arc::new(Semaphore::new(width)));
         let slots = [LOOK_UP_PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE].map(of_width);
         let archived_slots =

@@ -14,7 +14,6 @@ use itertools::Itertools;
 use reconciliation::Valuation;
 use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Reconciled, Sides, Terms, compare};
 use std::collections::BTreeMap;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use store::blocking;
@@ -85,7 +84,7 @@ impl Holdings {
         let (legs, until_block) = self.legs((as_of, &tokens), &funds, question, memory).await?;
 
         let breaks = Arc::<AtomicUsize>::default();
-        let cores = &Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
+        let cores = &Semaphore::new(runtime::cores());
         let of_fund = |((fund, subject), legs): ((&String, _), Vec<Leg>)| {
             let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
             let (memory, breaks) = (memory.clone(), breaks.clone());

@@ -30,8 +30,7 @@ impl Input<'_> {
     /// How many threads are worth giving it. Some cores are left to others.
     pub(crate) fn threads(self) -> usize {
         let Input::Disk(_, len) = self else { return 1 };
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() - cores.get() / 4);
-        cores.min(8).min(1 + (len / STRETCH_BYTES) as usize)
+        runtime::most_cores().min(8).min(1 + (len / STRETCH_BYTES) as usize)
     }
 
     /// Gives every row to one of the `readers`, each on its own thread and in the file's order. The first has the first rows.

@@ -2,9 +2,8 @@
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use runtime::{Pool, lower_priority};
 use std::io;
-use store::lower_priority;
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 /// Whose work it is. When cores are short, an earlier class wins.
@@ -49,17 +48,15 @@ impl dyn Cpu {
 }
 
 /// For each [`Class`], threads that drive jobs and threads that compute, of falling priority.
-pub struct Threads(Vec<(net::Threads, Runtime)>);
+pub struct Threads(Vec<(net::Threads, Pool)>);
 
 impl Threads {
     /// Each class computes on at most `workers` threads.
     pub fn new(workers: usize) -> io::Result<Self> {
         let classes = [("tip", 0, 1), ("urgent-upkeep", 5, 1), ("backfill", 10, workers), ("upkeep", 15, 1)];
         let threads = classes.into_iter().map(|(name, niceness, drivers)| {
-            let on_start = move || lower_priority(niceness);
-            let mut pool = Builder::new_current_thread();
-            pool.thread_name(name).max_blocking_threads(workers.max(1)).on_thread_start(on_start);
-            Ok((net::Threads::new(name, drivers, on_start)?, pool.build()?))
+            let drivers = net::Threads::new(name, drivers, move || lower_priority(niceness))?;
+            Ok((drivers, Pool::new(name, niceness, workers.max(1))))
         });
         threads.collect::<io::Result<_>>().map(Self)
     }
@@ -71,12 +68,6 @@ impl Cpu for Threads {
     }
 
     fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        self.0[class as usize].1.spawn_blocking(job).map(|result| result.expect("ingest's jobs do not panic")).boxed()
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(|(_, pool)| pool.shutdown_background());
+        self.0[class as usize].1.spawn(job).map(|result| result.expect("ingest's jobs do not panic")).boxed()
     }
 }

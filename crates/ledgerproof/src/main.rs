@@ -7,7 +7,7 @@ mod signer;
 use admission::CountingAllocator;
 use clap::{Parser, Subcommand};
 use ethereum_rpc::{Url, origin};
-use runtime::{block_on, cores, exit, logs};
+use runtime::{block_on, exit, logs};
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -73,10 +73,10 @@ fn main() {
         demo::exit_with_parent();
     }
     let done = |()| ExitCode::SUCCESS;
-    let result = match command {
+    let result = runtime::checked_cores().and_then(|cores| match command {
         Command::Demo(demo) => block_on(1, demo.run()).map(done),
         Command::Ask(ask) => block_on(1, ask.run(client)),
-        Command::Evidence(evidence) => block_on(cores(), evidence.run(client)),
+        Command::Evidence(evidence) => block_on(cores, evidence.run(client)),
         Command::Period(period) => block_on(1, period.run(client)),
         Command::Administer(administer) => block_on(1, administer.run(client)),
         Command::Account(account) => block_on(1, account.run(client)).map(done),
@@ -84,7 +84,7 @@ fn main() {
         Command::Setup(setup) => setup.run().map(done),
         Command::Signer(signer) => signer.run().map(done),
         Command::Corvid(corvid) => corvid.run().map(done),
-    };
+    });
     // A reader such as `head` that has seen enough is no failure.
     let is_unread = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
     let status = match result {

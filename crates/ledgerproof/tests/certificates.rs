@@ -29,7 +29,7 @@ struct World {
 impl World {
     async fn start() -> Result<Self> {
         let dir = tempfile::tempdir()?;
-        let site = Site::new(Path::new(env!("CARGO_BIN_EXE_ledgerproof")), dir.path())?;
+        let site = Site::for_tests(Path::new(env!("CARGO_BIN_EXE_ledgerproof")), dir.path())?;
         let chain = Chain::prepare(&site, site.write("profile.toml", PROFILE)?, "127.0.0.1", 1)?;
         chain.start().await?;
         let cluster = start_cluster(&site, &chain, "workers=1")?;
@@ -322,7 +322,7 @@ async fn clusters_with_different_range_borders_sign_the_same_root() -> Result<()
     world.cluster.kill()?;
 
     let dir = tempfile::tempdir()?;
-    let site = Site::new(&world.site.binary, dir.path())?;
+    let site = Site::for_tests(&world.site.binary, dir.path())?;
     let other = start_cluster(&site, &world.chain, "workers=3")?;
     other.certified(size).await?;
     let mut second = other.clients[0].get(&path, &[]).await?.ok()?;

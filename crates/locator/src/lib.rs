@@ -150,7 +150,7 @@ impl Locator {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(config.threads).thread_name(|_| "locator".into());
-        let threads = threads.start_handler(|_| store::lower_priority(NICENESS));
+        let threads = threads.start_handler(|_| runtime::lower_priority(NICENESS));
         let locator = Arc::new(Self {
             remote: Remote::new(ledger.clone(), peers, [config.silence, config.silence * MERGE_SILENCE_FACTOR]),
             files: read::Files::new(store, config.cache_bytes / 3 * 2),

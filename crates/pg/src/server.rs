@@ -69,7 +69,7 @@ pub async fn serve(
     let connections = Budget::new("PostgreSQL connections", MAX_CONNECTIONS.min(descriptors * 3 / 5));
     let (home, backends) = (Handle::current(), Mutex::default());
     let server = Arc::new(Server { ledger, engine, query_log, home, tls, connections, backends });
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+    let threads = runtime::cores().min(MAX_THREADS);
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
     let (runtime, listener) = (runtime.build()?, listener.into_std()?);

@@ -83,7 +83,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(dir: PathBuf) -> Self {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+        let threads = runtime::cores().min(16);
         Self {
             dir,
             memory_bytes: (threads.max(4) * 256) << 20,

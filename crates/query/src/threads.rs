@@ -26,7 +26,7 @@ impl Threads {
             .thread_name(name)
             .worker_threads(threads)
             .thread_stack_size(STACK_BYTES)
-            .on_thread_start(move || store::lower_priority(niceness))
+            .on_thread_start(move || runtime::lower_priority(niceness))
             .enable_time()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), count: threads, runtime: Some(runtime) })

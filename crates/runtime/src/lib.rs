@@ -1,6 +1,9 @@
 //! What every command needs of its process: threads, signals, sockets and a log.
 
 pub mod logs;
+mod threads;
+
+pub use threads::{Pool, checked_cores, cores, lower_priority, most_cores};
 
 use anyhow::{Context, Result};
 use std::net::SocketAddr;
@@ -22,10 +25,6 @@ pub fn block_on<T>(threads: usize, work: impl Future<Output = Result<T>>) -> Res
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
-}
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// A container's first process ignores every signal that it does not ask for. Later threads inherit the mask.

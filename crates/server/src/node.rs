@@ -91,7 +91,7 @@ impl Run {
         let mut control = tokio::runtime::Builder::new_multi_thread();
         let control = control.thread_name("control").worker_threads(2).enable_all().build()?;
         let mut clients = tokio::runtime::Builder::new_multi_thread();
-        clients.thread_name("http").on_thread_start(|| store::lower_priority(HTTP_NICENESS));
+        clients.thread_name("http").on_thread_start(|| runtime::lower_priority(HTTP_NICENESS));
         let clients = clients.worker_threads(if roles.query { share } else { 1 }).enable_all().build()?;
         let result = runtime::block_on(threads.max(2), serve(config, workers, control.handle(), clients.handle()));
         control.shutdown_background();

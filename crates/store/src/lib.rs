@@ -57,5 +57,5 @@ pub use remote_task::{RemoteTask, on_holders, usual_holder};
 pub use rounds::{Chore, Rounds};
 pub use scrub::{CheckReport, NodeCheck, check, check_archive};
 pub use strays::Strays;
-pub use threads::{blocking, in_background, lower_priority, on_background_thread};
+pub use threads::{blocking, in_background, on_background_thread};
 pub use tree::{CHUNK_BYTES, LEAF_BYTES};

@@ -1,12 +1,12 @@
 //! A node's store: what its parts share, and how they start.
 
 use crate::archived::Archived;
+use crate::blocking;
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
 use crate::survey::Choice;
 use crate::{Priority, Rounds, Store, StoreError, Strays, calls, collect, repair, scrub};
-use crate::{blocking, lower_priority};
 use async_trait::async_trait;
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -93,8 +93,8 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
         disk,
         suspects,
     });
-    let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
-    let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
+    let bulk_threads = runtime::cores().div_ceil(CORES_PER_BULK_THREAD);
+    let bulk_threads = Threads::new("bulk-copies", bulk_threads, || runtime::lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
     let mut background = JoinSet::new();
     let repairing = node.clone();

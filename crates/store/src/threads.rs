@@ -1,17 +1,13 @@
 //! Keeping heavy work out of the way of the threads that carry heartbeats, Raft and look-ups.
 
+use runtime::Pool;
 use std::sync::LazyLock;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 
 /// As that of backfill. Such a thread gets a tenth of a core that another wants.
 const BACKGROUND_NICENESS: i32 = 10;
 
-/// Only its blocking threads are used.
-static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut pool = Builder::new_current_thread();
-    pool.thread_name("background").on_thread_start(|| lower_priority(BACKGROUND_NICENESS));
-    pool.build().expect("it opens nothing")
-});
+static BACKGROUND: LazyLock<Pool> = LazyLock::new(|| Pool::new("background", BACKGROUND_NICENESS, Pool::MANY_THREADS));
 
 tokio::task_local! {
     static IS_BACKGROUND: ();
@@ -31,7 +27,7 @@ pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = 
 /// Runs work that waits for the disk, or takes long, away from the async threads.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let task = match IS_BACKGROUND.try_get() {
-        Ok(()) => BACKGROUND.spawn_blocking(work),
+        Ok(()) => BACKGROUND.spawn(work),
         Err(_) => tokio::task::spawn_blocking(work),
     };
     match task.await {
@@ -39,13 +35,5 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and will drop this task too.
         Err(_) => std::future::pending().await,
-    }
-}
-
-/// Makes the calling thread nicer. Only Linux gives each thread a niceness of its own.
-pub fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // It is refused only if the process is nicer already.
-        rustix::process::setpriority_process(None, niceness).ok();
     }
 }

@@ -26,7 +26,7 @@ struct World {
 impl World {
     async fn new() -> Result<Self> {
         let dir = tempfile::tempdir()?;
-        let site = Site::new(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?;
+        let site = Site::for_tests(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?;
         let anvil = Anvil::start(&site, free_ports(1)).await?;
         Ok(Self { token: anvil.deploy().await?, anvil, demo: None, site, _dir: dir })
     }
@@ -231,7 +231,8 @@ async fn false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes()
 #[ignore = "needs anvil"]
 async fn a_demo_waits_for_an_anvil_that_is_still_starting() -> Result<()> {
     let (dir, port) = (tempfile::tempdir()?, free_ports(1));
-    let (site, folder) = (Site::new(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?, dir.path().join("demo"));
+    let (site, folder) =
+        (Site::for_tests(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?, dir.path().join("demo"));
     let line = format!("demo --nodes 3 --port {} --rpc http://127.0.0.1:{port} --dir", free_ports(10));
     let demo = site.process("demo", &Vec::from_iter(line.split(' ').chain(folder.to_str())));
     demo.start()?;

@@ -46,7 +46,7 @@ impl Turn {
         let permit = TURNS.acquire().await?;
         let dir = tempfile::tempdir()?;
         Ok(Self {
-            site: Site::new(Path::new(env!("CARGO_BIN_EXE_ledgerproof")), dir.path())?,
+            site: Site::for_tests(Path::new(env!("CARGO_BIN_EXE_ledgerproof")), dir.path())?,
             _dir: dir,
             _permit: permit,
         })

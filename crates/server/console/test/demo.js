@@ -37,7 +37,7 @@ export async function startDemo(profile = join(import.meta.dirname, "chain.toml"
   const dir = mkdtempSync(join(tmpdir(), "ledgerproof-console-"));
   const words = ["demo", "--port", "0", "--dir", join(dir, "demo"), "--profile", profile, "--nodes", String(nodes)];
   // Its own home keeps it from becoming the default of the developer's command line.
-  const env = { ...process.env, HOME: dir };
+  const env = { LEDGERPROOF_CORES: "2", ...process.env, HOME: dir };
   const child = spawn(BINARY, words, { env, stdio: ["pipe", "ignore", "pipe"] });
   let log = "";
   child.stderr.on("data", (text) => (log += text));

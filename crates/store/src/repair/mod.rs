@@ -102,7 +102,7 @@ async fn add_copies(
     steps: &[Step],
 ) -> (BTreeMap<(FileId, NodeName), FileCopy>, BTreeSet<NodeName>) {
     let is_urgent = steps.iter().any(|step| step.file.is_under_replicated(nodes));
-    let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let cores = runtime::cores() as u64;
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
     let pace = if is_urgent { urgent_pace } else { CALM_BYTES_PER_MICROSECOND };
     let (added, failed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeSet::new()));

@@ -70,7 +70,7 @@ async fn a_thread_that_never_sleeps_is_not_at_rest() {
         let (go_on, told) = std::sync::mpsc::channel::<()>();
         std::thread::spawn(move || {
             // On a busy machine it hardly gets a core.
-            store::lower_priority(19);
+            runtime::lower_priority(19);
             while told.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {}
         });
         assert_ne!(tokio::time::timeout(Duration::from_secs(1), comes_to_rest()).await, Ok(true));

@@ -38,7 +38,7 @@ impl Early {
         let (names, tokens) = (funds.clone(), view.tokens.clone());
         let read = move || {
             let (_permit, funds) = (permit, Vec::from_iter(names.iter().map(String::as_str)));
-            store::lower_priority(holdings::LARGE_NICENESS);
+            runtime::lower_priority(holdings::LARGE_NICENESS);
             let lists = Lists { funds: &funds, tokens: &tokens, tokens_version: tokens.version };
             meter.assist(|| Input::Disk(&file, length).read(&params, lists))
         };
