@@ -1,5 +1,7 @@
 //! The last line of an export that failed while it was being sent.
 
+pub mod own_tables;
+
 /// Its quote is never closed, which makes a CSV file malformed. No whole file has this after its last quote.
 const FAILURE_MARK: &str = "\"INCOMPLETE_EXPORT: ";
 

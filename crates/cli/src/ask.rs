@@ -263,7 +263,7 @@ async fn sql(
     bound: BoundOptions,
 ) -> Result<()> {
     let mut request = json!(bound);
-    query.embed(&mut request, options.sheet().filter(|_| books.is_none()))?;
+    query.embed(&mut request, options.sheet().filter(|_| books.is_none()), options.ignore_text())?;
     if let Some(books) = books {
         options.embed(&books, &mut request)?;
     }
@@ -289,16 +289,19 @@ fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
         columns: Vec<String>,
         #[serde(borrow)]
         rows: Vec<Vec<&'a RawValue>>,
+        #[serde(default)]
+        tables: Vec<api::export::own_tables::Summary>,
     }
     // Numbers stay as they were written, since parsing can change a float's last digit.
     let cell = |cell: &RawValue| match cell.get() {
         numbers if numbers != "null" && !numbers.contains('"') => Ok(numbers.into()),
         other => serde_json::from_str(other),
     };
-    let Written { columns, rows } = serde_json::from_slice(answer)?;
+    let Written { columns, rows, tables } = serde_json::from_slice(answer)?;
     let rows = rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect::<Result<_, _>>()?;
     let reply = serde_json::from_slice(answer)?;
     writeln!(std::io::stdout(), "{}{}", table(&Rows { columns, rows }), bound_note(&reply, uncertified))?;
+    tables.iter().try_for_each(|table| writeln!(std::io::stdout(), "{table}"))?;
     Format::Table.warn(&reply)
 }
 

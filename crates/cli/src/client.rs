@@ -1,7 +1,7 @@
 //! Calls whichever of several nodes can answer.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use api::{CHANGE_ID, ChangeState, LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
+use api::{CHANGE_ID, ChangeState, LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES, export::own_tables};
 use bytes::Bytes;
 use reqwest::header::{HeaderValue, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Method, Response, StatusCode, Url, redirect};
@@ -374,6 +374,7 @@ impl Client {
         if status.is_success() {
             setup::note_titles("the file", response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()));
             response.headers().get(SKIPPED_FUNDS).inspect(|funds| note_skipped_funds(funds));
+            response.headers().get(own_tables::HEADER).inspect(|tables| note_own_tables(tables));
             return Ok(Reply { client: self, url, response, body });
         }
         if let Some(place) = response.headers().get(LOCATION).filter(|_| status.is_redirection()) {
@@ -427,6 +428,11 @@ fn below(base: &Url, path: impl IntoIterator<Item = impl AsRef<str>>) -> Url {
     let mut url = base.clone();
     url.path_segments_mut().expect("an http URL has a path").pop_if_empty().extend(path);
     url
+}
+
+fn note_own_tables(header: &HeaderValue) {
+    let tables: Vec<own_tables::Summary> = serde_json::from_slice(header.as_bytes()).unwrap_or_default();
+    tables.iter().for_each(|table| eprintln!("{table}"));
 }
 
 fn note_skipped_funds(header: &HeaderValue) {

@@ -44,7 +44,7 @@ fn said(options: &Options) -> [(&'static str, Option<String>); 3] {
 }
 
 /// Those of the files' names that state a scale. A node has no use for any other.
-pub fn telling_names<'a>(files: impl IntoIterator<Item = &'a Path>) -> Option<String> {
+fn telling_names<'a>(files: impl IntoIterator<Item = &'a Path>) -> Option<String> {
     let names = files.into_iter().filter_map(|file| Some(file.file_name()?.to_string_lossy().into_owned()));
     names
         .filter(|name| import::states_a_scale(name))
@@ -60,6 +60,10 @@ impl BooksOptions {
 
     pub fn sheet(&self) -> Option<&str> {
         self.file.sheet.as_deref()
+    }
+
+    pub fn ignore_text(&self) -> &[String] {
+        &self.file.ignore_text
     }
 
     /// Puts the books into a SQL request.

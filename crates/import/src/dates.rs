@@ -121,20 +121,6 @@ impl<'a> Written<'a> {
     }
 }
 
-/// Whether `text` starts with a date and a time of day, even one that cannot be read, such as `at 5pm` or `17h00`.
-pub fn starts_with_time(text: &str) -> bool {
-    let Some((_, rest)) = Written::day(as_text(text)).filter(|it| it.0.dates != [None; 2]) else { return false };
-    let (rest, gaps) = (rest.to_lowercase(), [' ', '\u{a0}', ',', '@', '\u{2013}']);
-    let timed = rest.trim_start_matches(gaps);
-    let timed = ["at ", "- ", "t"].iter().find_map(|it| timed.strip_prefix(it)).unwrap_or(timed);
-    let after_hour = timed.trim_start_matches(|c: char| c.is_ascii_digit());
-    let has_minutes = after_hour.strip_prefix([':', 'h']).and_then(|it| it.get(..1)).is_some_and(is_digits);
-    let word = after_hour.split_whitespace().next().unwrap_or("").replace(['.', ','], "");
-    timed.len() < rest.len()
-        && matches!(timed.len() - after_hour.len(), 1 | 2)
-        && (has_minutes || ["am", "pm"].contains(&&*word))
-}
-
 /// Whether `text` is `day` with no time or zone, in any way that a spreadsheet may have saved it.
 pub fn may_be_day(text: &str, day: Date) -> bool {
     const DAY_ZERO: Date = Date::constant(1899, 12, 30);

@@ -2,13 +2,15 @@
 
 use crate::cell::{argument, quoted};
 use crate::table::{Row, Rows};
+use crate::unread::{Ignored, says_something};
 use crate::workbook::NumberFormat;
 use crate::{ImportError, Options, TitleLines};
 use admission::Metered;
 use foldhash::HashSet;
+use std::cell::LazyCell;
 
 /// Rows that may stand above the header: titles, notes and blanks.
-const MAX_TITLE_ROWS: usize = 50;
+pub const MAX_TITLE_ROWS: usize = 50;
 
 #[derive(Clone, Copy)]
 pub struct Column {
@@ -109,23 +111,25 @@ pub struct Shape {
 }
 
 impl<const N: usize> Header<N> {
-    /// The header is the first row that names every required column. `rows` is left below it. If there is none, `nearest`
-    /// has learnt of the rows that were tried.
+    /// The header is the first row that names every required column, or with no `columns` the first that is not text to ignore.
+    /// `rows` is left below it. If there is none, `nearest` has learnt of the rows that were tried.
     pub fn find(
         rows: &mut impl Rows,
         columns: &[Column; N],
         options: &Options,
         nearest: &mut Nearest,
     ) -> Result<Option<Self>, ImportError> {
+        let named_text = LazyCell::new(|| Ignored::by(options));
+        let is_title = |row: &Row| !row.values().any(says_something) || named_text.has(&row.joined());
         let mut titles = Vec::new();
         let mut row = Row::default();
         while titles.len() <= MAX_TITLE_ROWS && rows.next(&mut row)? {
             let ignored: HashSet<usize> =
                 Metered(options.ignore_columns.iter()).flat_map(|name| named(name, &row, columns)).collect();
-            let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
+            let width = row.width();
             let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
-            let has_headings = width > 0 && !row.text(0).starts_with("sep=");
+            let has_headings = width > 0 && !row.text(0).starts_with("sep=") && (N > 0 || !is_title(&row));
             if has_headings && columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required)
             {
                 titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));

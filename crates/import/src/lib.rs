@@ -27,7 +27,7 @@ mod tokens;
 mod unread;
 mod workbook;
 
-pub use any_table::{AnyTable, TypedColumn, any_table};
+pub use any_table::{AnyTable, TotalRow, TypedColumn, any_table};
 pub use beside::{Scope, Unused};
 pub use books::transactions::{Conventions, Doubts, TransactionsFile, transactions};
 pub use books::valuation::{excluded, prices};

@@ -59,12 +59,6 @@ pub fn states_a_scale(text: &str) -> bool {
     has_word || ["('000", "(\u{2019}000", "(000)"].iter().any(|it| text.contains(it))
 }
 
-/// The same for what a number format puts beside each figure.
-pub fn is_scale_of_figure(word: &str) -> bool {
-    let is_scale = |run: &str| [WORDS, LETTERS, "b t mil 千 万 百万 億 亿"].iter().any(|list| is_among(list, run));
-    states_a_scale(word) || runs(&word.to_lowercase()).any(is_scale)
-}
-
 /// The start of each sentence of `text` that states one.
 pub fn statements(text: &str) -> impl Iterator<Item = String> {
     let sentences = Metered(text.lines().flat_map(|line| line.split(". "))).filter(|it| states_a_scale(it));

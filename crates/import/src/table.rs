@@ -42,6 +42,11 @@ impl Row {
         self.values().next().is_none()
     }
 
+    /// The number of places up to its last value.
+    pub fn width(&self) -> usize {
+        (0..self.cells.len()).rfind(|&place| !self.text(place).is_empty()).map_or(0, |last| last + 1)
+    }
+
     /// All that it says, as one text.
     pub fn joined(&self) -> String {
         self.values().collect::<Vec<_>>().join(" ")
@@ -59,6 +64,11 @@ pub trait Rows {
 
     /// Refuses the last row if it may not be what its writer meant.
     fn check_whole(&self, row: &Row, shape: &Shape) -> Result<(), String>;
+
+    /// Whether a row has its empty cells at the end too. A sheet's rows end at their last value.
+    fn has_full_rows(&self) -> bool {
+        false
+    }
 
     /// Whether the last row has these two values with only a comma between them.
     fn joins_by_comma(&self, _first: &str, _second: &str) -> bool {

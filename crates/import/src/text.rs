@@ -44,15 +44,14 @@ impl<'a> Text<'a> {
         Err(nearest.refusal(columns))
     }
 
-    /// The rows below the first, under the delimiter that gives that one the most headings.
-    pub fn widest_table(&self) -> Result<(Records<'_>, Header<0>), ImportError> {
-        let tables = DELIMITERS.into_iter().rev().map(|delimiter| {
+    /// The first row that is not text to ignore and those below it, under each delimiter. The most usual is last.
+    pub fn tables(&self, options: &Options) -> impl Iterator<Item = Result<(Records<'_>, Header<0>), ImportError>> {
+        DELIMITERS.into_iter().rev().map(|delimiter| {
             let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
             let mut nearest = Nearest::default();
-            let header = Header::find(&mut records, &[], &Options::default(), &mut nearest)?;
+            let header = Header::find(&mut records, &[], options, &mut nearest)?;
             Ok((records, header.ok_or_else(|| nearest.refusal(&[]))?))
-        });
-        tables.max_by_key(|table| table.as_ref().map_or(0, |(_, header)| header.width)).expect("there are delimiters")
+        })
     }
 }
 
@@ -150,6 +149,10 @@ impl Rows for Records<'_> {
             true => Ok(quotes::check_meant(self.written, &row.cells, self.delimiter.into(), shape)?),
             false => Ok(()),
         }
+    }
+
+    fn has_full_rows(&self) -> bool {
+        true
     }
 
     fn joins_by_comma(&self, first: &str, second: &str) -> bool {

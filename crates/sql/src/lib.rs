@@ -4,7 +4,8 @@
 //!
 //! 1. [`parse`] reads it, and bounds its size. [`supported`] refuses what is not in its table.
 //! 2. [`bind`] resolves its names, and types `$1` and so on.
-//! 3. [`desugar`] rewrites the syntax that DataFusion's planner would misread.
+//! 3. [`desugar`] rewrites the syntax that DataFusion's planner would misread. [`guessed_text`] refuses an order that a user's
+//!    own table leaves in doubt.
 //! 4. [`lower`] gives each operation in the plan its exact form, which is a kernel in [`exact`].
 //! 5. [`watermark`] refuses a period that ends past W.
 //! 6. [`optimise`] makes the plan quick.
@@ -16,6 +17,7 @@ pub mod bind;
 pub mod desugar;
 pub mod error;
 pub mod exact;
+pub mod guessed_text;
 pub mod lower;
 pub mod optimise;
 pub mod parse;

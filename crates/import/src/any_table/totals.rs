@@ -1,118 +1,115 @@
-//! Finds a row of a user's own table that adds up other rows, so that a sum would count those twice.
+//! Finds the rows of a user's own table that may add up others, so that a sum would count those twice.
 //!
-//! No list has every label, and small numbers often add up by chance. So the less a label shows, the more the figures must.
+//! Two rules find them: an exact label in any row, and a first or last row that is the sum of the others. Either can be met
+//! by chance, so the user says which it is.
 
-use super::{ColumnType, TypedColumn};
+use super::column::Written;
+use super::sum::sum;
+use crate::ImportError;
+use crate::cell::quoted;
 use crate::header::same_words;
-use admission::Metered;
-use std::ops::Range;
 
 /// The labels that mark a total whatever its figures.
 const LABELS: [&str; 6] = ["total", "totals", "subtotal", "grand total", "total result", "gesamtergebnis"];
 
-/// Parts of words, and whole words, that a total's label may have. So may a fund's name.
-const STEMS: &str = "total totaal totaux zwischensumme gesamt итог всего 合计 合計 总计 總計 総計 小计 小計 합계";
-const WORDS: &str = "sum summe summa suma soma somme razem toplam result ergebnis all overall net combined";
+/// How many more lines a refusal names.
+const NAMED_LINES: usize = 10;
 
-/// A sum with so many significant digits is no coincidence.
-const TELLING_DIGITS: usize = 4;
+/// What the user says of such rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TotalRow {
+    Keep,
+    Drop,
+}
 
-/// A mark is one of totals if one in so many of the rows that have it adds up. In a long table, some row does by chance.
-const ONE_IN: usize = 3;
+pub struct Totals {
+    /// Whether each row is one.
+    pub rows: Vec<bool>,
+    pub refusal: ImportError,
+}
 
 pub fn is_label(text: &str) -> bool {
     LABELS.iter().any(|label| same_words(label, text))
 }
 
-fn has_stem(text: &str) -> bool {
-    let text = text.to_lowercase();
-    STEMS.split(' ').any(|stem| text.contains(stem))
-}
-
-fn may_be_label(text: &str) -> bool {
-    let is_known = |word: &str| WORDS.split(' ').any(|known| known == word);
-    has_stem(text) || text.to_lowercase().split(|c: char| !c.is_alphanumeric()).any(is_known)
-}
-
-/// The place of one among the rows, and the column in which it adds up.
-pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
-    let (numeric, others): (Vec<_>, Vec<_>) = columns.iter().partition(|column| column.kind.is_number());
-    let (first, count) = (&columns[0], numeric.first()?.values.len());
-    let texts = Vec::from_iter(others.iter().filter(|it| it.kind == ColumnType::Text));
-    let has_label = |row: usize| texts.iter().any(|it| may_be_label(&it.values[row]));
-    let adds_up = |row: usize, above: Range<usize>, below: Range<usize>| {
-        // A year or a fee often equals that of the row before.
-        let repeats = |it: &&TypedColumn| {
-            it.values[row].is_empty() || Figure { column: it, row }.adds_up(above.clone(), true).is_some()
-        };
-        let is_total = |column: &&&TypedColumn| {
-            let figure = Figure { column, row };
-            let may_repeat_one =
-                || has_label(row) && (row + 1 == count || figure.is_telling()) && numeric.iter().all(repeats);
-            figure.adds_up(above.clone(), true).is_some_and(|terms| terms > 1 || may_repeat_one())
-                || figure.adds_up(below.clone(), true) > Some(1)
-        };
-        numeric.iter().find(is_total).map(|column| (row, &*column.name))
+/// `lines` has that of each row.
+pub fn find(columns: &[Written], lines: &[u64]) -> Option<Totals> {
+    let mut rows = vec![false; lines.len()];
+    for column in columns {
+        rows.iter_mut().zip(column.texts()).for_each(|(is_total, text)| *is_total |= is_label(text));
+    }
+    let adding_up = adding_up(columns, &rows);
+    adding_up.iter().for_each(|&(row, _)| rows[row] = true);
+    let mut found = (0..rows.len()).filter(|&row| rows[row]);
+    let first = found.next()?;
+    let what = match adding_up.filter(|&(row, _)| row == first) {
+        Some((_, name)) => format!("is the sum of the others in {name}"),
+        None => "is labelled as a total".into(),
     };
-    // A fund whose name looks like a label parts the rows of a total, so the rows are parted in several ways.
-    let is_marked = |row: usize| first.values[row].is_empty() || has_label(row);
-    let markings: [&dyn Fn(usize) -> bool; 4] = [
-        &is_marked,
-        &|row| texts.iter().any(|it| has_stem(&it.values[row])),
-        &|row| texts.first().is_some_and(|it| it.values[row].is_empty()),
-        &|row| (row == 0 || row + 1 == count) && is_marked(row),
-    ];
-    let of_marked = markings.into_iter().find_map(|is_marked| {
-        let marked = Vec::from_iter(Metered(0..count).filter(|&row| is_marked(row)));
-        let parts = Metered(marked.iter()).enumerate().map(|(nth, &row)| {
-            let above = nth.checked_sub(1).map_or(0, |before| marked[before] + 1)..row;
-            (row, [above, row + 1..marked.get(nth + 1).copied().unwrap_or(count)])
-        });
-        let figures = |row| numeric.iter().map(move |&column| Figure { column, row });
-        let fitting = parts.clone().filter(|(row, sides)| {
-            figures(*row).any(|figure| sides.iter().any(|rows| figure.adds_up(rows.clone(), true).is_some()))
-        });
-        let marks_totals = fitting.count() * ONE_IN >= marked.len();
-        let is_telling = |row| has_label(row) && figures(row).all(|it| it.text().is_empty() || it.is_telling());
-        let mut likely = parts.filter(|(row, _)| marks_totals || is_telling(*row));
-        likely.find_map(|(row, [above, below])| adds_up(row, above, below))
-    });
-    let of_all_others = |(row, rest): (usize, Range<usize>)| {
-        // A date that every row has says nothing of this one.
-        let is_blank =
-            |it: &TypedColumn| it.values[row].is_empty() || it.values.iter().all(|value| *value == it.values[row]);
-        let mut figures = numeric.iter().map(|&column| Figure { column, row });
-        let is_bare = others.iter().all(|it| it.kind == ColumnType::Text || is_blank(it));
-        let is_total = |it: &Figure| is_bare && it.is_telling() && it.adds_up(rest.clone(), false) > Some(1);
-        figures.find(is_total).map(|it| (row, &*it.column.name))
+    let named = Vec::from_iter(found.by_ref().take(NAMED_LINES).map(|row| lines[row].to_string())).join(", ");
+    let others = match found.count() {
+        _ if named.is_empty() => named,
+        0 => format!(" The same goes for line {named}."),
+        more => format!(" The same goes for line {named} and {more} more."),
     };
-    let last = count.checked_sub(1)?;
-    of_marked.or_else(|| [(last, 0..last), (0, 1..count)].into_iter().find_map(of_all_others))
+    let cells = Vec::from_iter(columns.iter().map(|it| it.text(first)).filter(|it| !it.is_empty())).join(" ");
+    let cause = format!(
+        "the row {} {what}, so a sum could count twice.{others} Have totals left out (--total-row drop), or read as \
+         ordinary rows (--total-row keep)",
+        quoted(&cells)
+    );
+    Some(Totals { refusal: ImportError::at(lines[first], cause), rows })
 }
 
-/// A cell of a column of numbers.
-struct Figure<'a> {
-    column: &'a TypedColumn,
-    row: usize,
+/// The last or the first row if it is the sum of the others that are not `labelled`, and a column in which it is.
+fn adding_up(columns: &[Written], labelled: &[bool]) -> Option<(usize, String)> {
+    let figures = columns.iter().filter(|it| it.has_figures()).map(|column| Figures::of(column, labelled));
+    let (figures, last) = (Vec::from_iter(figures), labelled.len().checked_sub(1)?);
+    let of_row = |row: usize| {
+        // A year or a fee often equals that of the only other row.
+        let fits = |it: &Figures| it.value(row).is_none_or(|value| value == 0.0) || it.terms_of(row).is_some();
+        let fits_in_all = figures.iter().all(fits);
+        let is_total = |it: &&Figures| it.terms_of(row).is_some_and(|terms| terms > 1 || fits_in_all);
+        figures.iter().find(is_total).map(|it| (row, it.column.name.clone()))
+    };
+    [last, 0].into_iter().filter(|&row| !labelled[row]).find_map(of_row)
 }
 
-impl Figure<'_> {
-    fn text(&self) -> &str {
-        &self.column.values[self.row]
+/// A column of numbers.
+struct Figures<'a> {
+    column: &'a Written,
+    labelled: &'a [bool],
+    /// That of the rows with no label.
+    sum: f64,
+}
+
+impl<'a> Figures<'a> {
+    fn of(column: &'a Written, labelled: &'a [bool]) -> Self {
+        let ordinary = (0..labelled.len()).filter(|&row| !labelled[row]).filter_map(|row| column.figure(row));
+        Self { column, labelled, sum: sum(ordinary).parse().expect("a sum is a number") }
     }
 
-    fn is_telling(&self) -> bool {
-        self.text().trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count() >= TELLING_DIGITS
+    fn value(&self, row: usize) -> Option<f64> {
+        self.column.figure(row)?.parse().ok()
     }
 
-    /// If it is the sum of `rows`, as closely as a spreadsheet adds: how many of them make a difference to it.
-    fn adds_up(&self, rows: Range<usize>, may_be_rounded: bool) -> Option<usize> {
-        let total = self.text().parse().ok().filter(|&total: &f64| total != 0.0)?;
-        let terms = Metered(rows).filter_map(|row| self.column.values[row].parse::<f64>().ok());
-        let places = self.text().split_once('.').map_or(0, |(_, fraction)| fraction.len());
-        let rounded_off = ((terms.clone().count() + 1) as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
-        let tolerance = total.abs() / 1e12 + if may_be_rounded && self.is_telling() { rounded_off } else { 0.0 };
-        let is_sum = (terms.clone().sum::<f64>() - total).abs() <= tolerance;
-        is_sum.then(|| terms.filter(|term| term.abs() > tolerance).count())
+    /// If `row` is the sum of the others: whether one of them makes a difference to it, or two or more do.
+    fn terms_of(&self, row: usize) -> Option<usize> {
+        let total = self.value(row).filter(|total| total.is_normal())?;
+        // A spreadsheet adds in floating point, and may round each cell when it saves it.
+        let inexact = total.abs() / 1e12;
+        let places = self.column.figure(row)?.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let rounded_off = (self.labelled.len() as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
+        let is_near = |a: f64, b: f64, tolerance: f64| (a - b).abs() <= inexact + tolerance;
+        let rows = || admission::Metered(0..self.labelled.len());
+        // Such a total shows that this row is one of its terms.
+        let is_grand_total = |other| self.value(other).is_some_and(|it| is_near(it, self.sum, rounded_off));
+        if !is_near(self.sum - total, total, rounded_off) || rows().any(|it| self.labelled[it] && is_grand_total(it)) {
+            return None;
+        }
+        let others = rows().filter(|&other| other != row && !self.labelled[other]).filter_map(|it| self.value(it));
+        let terms = others.filter(|term| term.abs() > inexact).take(2).count();
+        (terms > 1 || is_near(self.sum - total, total, 0.0)).then_some(terms)
     }
 }

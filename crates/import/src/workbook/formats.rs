@@ -3,7 +3,6 @@
 
 use crate::header;
 use crate::quantities::{is_currency, is_scale};
-use crate::scales::is_scale_of_figure;
 use crate::unread::says_something;
 
 /// Currencies as the formats of their own countries write them.
@@ -21,20 +20,16 @@ const MINUSES: [char; 6] = ['-', '\u{2212}', '\u{2013}', '(', '\u{25b2}', '\u{25
 pub struct NumberFormat {
     /// The last that has it.
     pub line: u64,
-    /// That of its column.
-    pub place: usize,
     code: String,
     /// Whether its digits and sign alone make another number.
     alters: bool,
-    /// Whether it moves the decimal mark, other than for a percentage.
-    is_scaled: bool,
     /// What it adds to the digits.
     words: Vec<String>,
 }
 
 impl NumberFormat {
     /// `None` if it shows the number alone.
-    pub fn parse(code: &str, line: u64, place: usize) -> Option<Self> {
+    pub fn parse(code: &str, line: u64) -> Option<Self> {
         let mut sections = Section::all(code);
         // Unless conditions say otherwise, they are for positive numbers, negative ones, zero and text.
         let has_conditions = sections.iter().any(|it| it.condition.is_some());
@@ -54,18 +49,13 @@ impl NumberFormat {
             is_scaled || sections.iter().any(|it| it.is_percentage) || sections.iter().enumerate().any(has_wrong_sign);
         let words = sections.iter().flat_map(|it| it.shown.split([DIGIT, ' ', '(', ')', '\u{a0}']));
         let words = words.filter(|word| says_something(word)).map(|word| word.trim_matches(['-', '+', '.']).into());
-        Some(Self { line, place, code: code.into(), alters, is_scaled, words: words.collect() })
+        Some(Self { line, code: code.into(), alters, words: words.collect() })
             .filter(|it| alters || !it.words.is_empty())
     }
 
     /// By which the user can have it ignored.
     pub fn name(&self) -> String {
         format!("number format {}", self.code)
-    }
-
-    /// Whether it shows thousands or the like, or says that the cell holds them.
-    pub fn has_scale(&self) -> bool {
-        self.is_scaled || self.words.iter().any(|word| is_scale_of_figure(word))
     }
 
     /// Whether it shows the amount as it is, beside a currency or a token's symbol.

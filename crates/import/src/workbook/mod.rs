@@ -65,26 +65,23 @@ impl<'a> Workbook<'a> {
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
         let remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
         let formats = self.place_of(&name).map(|nth| self.survey.formats(nth)).unwrap_or_default();
-        let scales = self.scales_around(&name)?;
+        // A table that asks for no column in particular is read as its cells stand.
+        let scales = if N == 0 { Vec::new() } else { self.scales_around(&name)? };
         let mut sheet = self.sheet(&name)?;
         let mut nearest = Nearest::default();
         let header =
             Header::find(&mut sheet, columns, options, &mut nearest)?.ok_or_else(|| nearest.refusal(columns))?;
-        let has_amounts = |place| {
-            N == 0 || columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)))
-        };
-        let of_amounts = formats.iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line);
-        // Many styles of a column differ only in their fonts or borders.
-        let mut seen = BTreeSet::new();
-        let of_amounts = Vec::from_iter(of_amounts.filter(|it| N > 0 || seen.insert((it.place, it.code.as_ptr()))));
+        let has_amounts =
+            |place| columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)));
+        let of_amounts =
+            Vec::from_iter(formats.iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line));
         if of_amounts.iter().map(|it| it.code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
             return Err(ImportError::at(
                 header.row.line,
                 "the amounts' number formats pass 1 MiB: give them one format",
             ));
         }
-        let formats =
-            of_amounts.iter().filter_map(|it| NumberFormat::parse(&it.code, it.last_line, it.place)).collect();
+        let formats = of_amounts.iter().filter_map(|it| NumberFormat::parse(&it.code, it.last_line)).collect();
         let header = Header { remarks, formats, scales, ..header };
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {

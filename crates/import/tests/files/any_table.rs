@@ -1,17 +1,15 @@
 //! A user's own tables.
 
+use crate::{assert_refused, naming, own_table};
+use import::{Options, TotalRow};
+
 /// Each column's name, type and values, or the refusal.
 fn read(text: &str) -> Result<Vec<String>, String> {
     let show = |column: import::TypedColumn| {
         let values = Vec::from_iter(column.values().map(|value| value.unwrap_or("NULL")));
         format!("{} {}: {}", column.name, column.type_name(), values.join(" "))
     };
-    Ok(import::any_table(text.as_bytes(), None)
-        .map_err(|error| error.to_string())?
-        .columns
-        .into_iter()
-        .map(show)
-        .collect())
+    Ok(own_table(text.as_bytes()).map_err(|error| error.to_string())?.columns.into_iter().map(show).collect())
 }
 
 const MIXED_CASE: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
@@ -46,7 +44,8 @@ fn a_column_has_the_type_that_its_values_show_and_every_digit() {
         ("note\n31 March 2026 fee", "note text: 31 March 2026 fee"),
         ("sep=;\nn;x\n0,5;", "n numeric: 0.5"),
         ("2025\n7", "2025 numeric: 7"),
-        ("a::text\nTotal", "a text: Total"),
+        (",a,,b\n,1,,2", "a numeric: 1"),
+        ("a,b\n1,2\na,b\n3,5", "a numeric: 1 3"),
         ("empty::numeric", "empty numeric: "),
     ] {
         assert_eq!(read(file).unwrap()[0], column);
@@ -61,7 +60,6 @@ fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
         ("n\n9\n#N/A\nn/a\n-", "line 3: in n, the value \"#N/A\""),
         ("d\n01/02/2026", "line 2: in d, the value \"01/02/2026\" could have its day or its month first"),
         ("d\n31/03/2026\n03/31/2026", "line 2: in d, the value \"31/03/2026\" could have its day"),
-        ("a,n\nx,9\nTotal:,9", "line 3: in a, the value \"Total:\" marks a total"),
         ("TK1,0.5\nTK2,7", "line 1: \"0.5\" is a value"),
         (MIXED_CASE, "line 1: \"0x5aAeb"),
         ("n\n1.23457E+18", "line 2: in n, the value \"1.23457E+18\" was rounded"),
@@ -81,26 +79,79 @@ fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
 }
 
 #[test]
-fn numbers_with_units_are_not_left_to_sort_as_text() {
-    for values in [
-        "9 USD\n10 USD",
-        "9usd\n10eur",
-        "USD 9\nEUR10",
-        "US$9\nR$ 10",
-        "-$9\n($10)",
-        "9.5 TK1\n10 stETH",
-        "900k\n1.5m",
-        "9 days\n10 days",
-        "9 USD per unit\nN/A",
+fn text_with_digits_is_in_doubt_of_its_order_until_its_type_is_stated() {
+    let doubt = |file: String| own_table(file).unwrap().columns[0].doubt_of_order().map(String::from);
+    let times = "Sep 2025|Sep-25|12/2024|Q4 2024|30th September 2025|1. Dez. 2025|2025年9月30日|２０２５年|36:00:00|\
+        Mon 9 Jun 2025 17:00 Eastern time|9 Jun 2025 17:00 EDT|9 Jun 2025 17:00 GMT+2|9 Jun 2025 17:00 -0500 EST|9 Jun 2025 5pm";
+    let numbers = "9 USD|USD 9|US$9|9.5 TK1|900k|9 days|007|Fund 9";
+    for value in times.split('|').chain(numbers.split('|')) {
+        assert_eq!(doubt(format!("n\n{value}\n{value}")).as_deref(), Some(value));
+        assert_eq!(doubt(format!("n::text\n{value}")), None);
+    }
+    assert_eq!(doubt("n\npending\n9\n10\nopen\nopen".into()).as_deref(), Some("9"));
+    for file in ["n\nOak\nElm", "n\n9\n10", "n\n2025-09-30", "n 2\nOak"] {
+        assert_eq!(doubt(file.into()), None, "{file}");
+    }
+}
+
+#[test]
+fn a_column_of_numbers_has_its_exact_sum() {
+    let sum = |values: &str| own_table(format!("n\n{}", values.replace(' ', "\n"))).unwrap().columns[0].sum();
+    let nines = "9".repeat(78);
+    for (values, expected) in [
+        ("0.1 0.2", "0.3"),
+        ("0.95 0.05 NULL", "1.00"),
+        ("1 (1.5)", "-0.5"),
+        ("-100 0.01", "-99.99"),
+        ("7 -7", "0"),
+        ("-6 -4", "-10"),
+        ("\"1,234.5\" 5E-8", "1234.50000005"),
+        (&format!("{nines} 1"), &format!("1{}", "0".repeat(78))),
     ] {
-        let refused = read(&format!("n\n{values}")).unwrap_err();
-        assert!(refused.starts_with("line 2: in n,") && refused.contains("its unit in another column"), "{refused}");
+        assert_eq!(sum(values).as_deref(), Some(expected), "{values}");
+    }
+    assert_eq!(sum("Oak Elm"), None);
+}
+
+proptest::proptest! {
+    #[test]
+    fn a_sum_is_that_of_integers(values in proptest::collection::vec(proptest::num::i64::ANY, 1..20)) {
+        let file = values.iter().fold("n".to_owned(), |file, value| format!("{file}\n{value}"));
+        let table = import::any_table(file.as_bytes(), &Options::default(), Some(TotalRow::Keep)).unwrap();
+        assert_eq!(table.columns[0].sum(), Some(values.into_iter().map(i128::from).sum::<i128>().to_string()));
+    }
+}
+
+#[test]
+fn a_title_is_named_in_the_refusal_and_left_out_once_the_user_names_it() {
+    for (titles, table, named) in [
+        ("Values in thousands", "Fund,Value\nOak,5", "Values in thousands"),
+        ("Acme Ltd,,\n,,\nAs of:,2025-12-31,\n---,,", "Fund,Desk,Value\nOak,Ann,5", "Acme Ltd|As of: 2025-12-31"),
+        ("Prices", "Fund;Value\nOak;5", "Prices"),
+        ("Prices, March", "Fund;Desk;Value\nOak;Ann;2,5\nElm;Bo;2,50\nYew;Bo;0", "Prices, March"),
+        ("Prices", "Fund\tValue\nOak\t5", "Prices"),
+        ("As of:,2025-12-31", "Fund,Value\nOak,5", "As of: 2025-12-31"),
+        ("Fees", "Value\n5", "Fees"),
+    ] {
+        let file = format!("{titles}\n{table}");
+        let refusal = own_table(&file).expect_err(&file).cause;
+        assert!(refusal.ends_with(&format!("(--ignore-text \"{named}\")")), "{refusal}");
+        let read = import::any_table(file.as_bytes(), &naming(named), Some(TotalRow::Keep)).unwrap();
+        let value = read.columns.last().unwrap();
+        assert_eq!((&*value.name, value.sum().unwrap().parse(), read.skipped_lines[0]), ("value", Ok(5.0), 1));
+    }
+    let noted = "Fund,Value\nOak,5\nSource: custodian";
+    assert_refused(own_table(noted), 3, "(--ignore-text \"Source: custodian\")");
+    assert_eq!(import::any_table(noted.as_bytes(), &naming("Source: custodian"), None).unwrap().rows, 1);
+    assert_eq!(own_table("Fund,Tags\nOak,a;b;c\nElm,d;e;f").unwrap().rows, 2);
+    for file in ["Fund,Note\nOak,a, b\nElm,c", "n\n1,234\n2,345", "n\n1\n2\nmany"] {
+        assert!(!own_table(file).unwrap_err().cause.contains("title"), "{file}");
     }
 }
 
 #[test]
 fn a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings() {
-    let is_in_doubt = |file: &str| import::any_table(file.as_bytes(), None).unwrap().doubt.is_some();
+    let is_in_doubt = |file: &str| own_table(file.as_bytes()).unwrap().doubt.is_some();
     for file in [
         "Client\nSupplier",
         "Fund Name,Manager\noak,Ann",
@@ -119,68 +170,85 @@ fn a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings() {
     }
 }
 
+/// The lines of a file's totals. They are refused until the user has them kept or dropped.
+#[track_caller]
+fn totals(file: &str) -> Vec<u64> {
+    let read = |total_row| import::any_table(file.as_bytes(), &Options::default(), total_row);
+    let dropped = read(Some(TotalRow::Drop)).unwrap();
+    assert_eq!(dropped.rows + dropped.skipped_lines.len() + 1, file.lines().count());
+    assert_eq!(dropped.columns[0].values().count(), dropped.rows);
+    match dropped.skipped_lines.first() {
+        Some(&line) => assert_refused(read(None), line, "(--total-row drop)"),
+        None => assert_eq!(read(None).unwrap().rows, dropped.rows),
+    }
+    dropped.skipped_lines
+}
+
 #[test]
-fn a_total_is_refused_whatever_its_label() {
-    for (heading, label) in [
-        ("Fund", "Total Result"),
-        ("Fund", "Total assets"),
-        ("Fund", "Sum"),
-        ("Fund", ""),
-        ("Fund", "Yhteensä"),
-        ("Fund::text", "Total"),
-    ] {
-        let rows = "Oak,100.50\nElm,200.25";
-        for (rows, line) in [(format!("{rows}\n{label},300.75"), 4), (format!("{label},300.75\n{rows}"), 2)] {
-            let refused = read(&format!("{heading},Value::numeric\n{rows}")).unwrap_err();
-            assert!(refused.starts_with(&format!("line {line}: ")) && refused.contains("count twice"), "{refused}");
+fn a_first_or_last_row_that_is_the_sum_of_the_others_is_refused_whatever_its_label() {
+    for label in ["Total Result", "Total assets", "Sum", "", "Yhteensä", "Consolidated", "Yew"] {
+        for (rows, total) in [("Oak,100.50\nElm,200.25", "300.75"), ("Oak,1\nElm,2", "3"), ("Oak,-5\nElm,2", "-3")] {
+            assert_eq!(totals(&format!("Fund,Value\n{rows}\n{label},{total}")), [4], "{label}");
+            assert_eq!(totals(&format!("Fund::text,Value::numeric\n{label},{total}\n{rows}")), [2], "{label}");
         }
     }
-    for (rows, line) in [
-        ("Oak,1 Elm,2 Sum,3", Some(4)),
-        ("Oak,1 Elm,2 ,3 Yew,4 Ash,5 ,9", Some(4)),
-        ("Oak,100.50 Oak_Total,100.50 Elm,7", Some(3)),
-        ("Oak,100.50 Elm,200.25 Sum,300.76", Some(4)),
-        ("2026-01-31,1 2026-02-28,2 ,3", Some(4)),
-        ("Oak,10 All_Weather,20 Elm,5 Total_assets,35", Some(5)),
-        ("Total_assets,35 Oak,10 Total_Return,20 Elm,5", Some(2)),
-        ("All_Weather,10 All_Weather,21 All_Weather_Total,31 Elm,7", Some(4)),
-        ("Oak,2 Summit,2", None),
-        ("Oak,1 Elm,2 Yew,3", None),
-        ("Oak,1 Elm,2 Total_Return,4", None),
-        ("Oak,18 Total_Return,18 Elm,18", None),
-        ("Oak,0 Elm,0 ,0", None),
-        ("Oak,3412.50 Elm,0 Yew,3412.50", None),
+    let file = "Fund,Value\nOak,1000000\nElm,2500000\nGroup,3500000";
+    assert_refused(own_table(file), 4, "the row \"Group 3500000\" is the sum of the others in value");
+    for (total_row, sum) in [(TotalRow::Keep, "7000000"), (TotalRow::Drop, "3500000")] {
+        let table = import::any_table(file.as_bytes(), &Options::default(), Some(total_row)).unwrap();
+        assert_eq!(table.columns[1].sum().as_deref(), Some(sum));
+    }
+}
+
+#[test]
+fn a_total_is_told_by_an_exact_label_or_by_its_figures() {
+    for (rows, lines) in [
+        ("Oak,1 Elm,2 Subtotal,3 Yew,4 Sub-total:,4 TOTAL,7", &[4, 6, 7][..]),
+        ("Oak,1 Total,99 Elm,5", &[3]),
+        ("Oak,1 Elm,2 Subtotal,3 Yew,4 Subtotal,4 Group,7", &[4, 6, 7]),
+        ("Oak,3 Elm,1 Yew,2 Total,6", &[5]),
+        ("Total,6 Oak,1 Elm,2 Yew,3", &[2]),
+        ("Oak,100.50 Elm,200.25 Sum,300.76", &[4]),
+        ("Oak,100.50 Elm,200.25 Sum,300.80", &[]),
+        ("Oak,1 Elm,2 Total_Return,4", &[]),
+        ("Oak,10 All_Weather,20 Elm,5 Total_assets,35", &[5]),
+        ("Oak,1234.56 Oak_Total,1234.56", &[3]),
+        ("Oak,1.0000 Elm,0.9999", &[]),
+        ("Oak,100000000000000000000 Elm,3 Yew,-100000000000000000000 Ash,4 Net,7", &[6]),
+        ("Oak,18 Total_Return,18 Elm,18", &[]),
+        ("Oak,0 Elm,0 ,0", &[]),
+        ("Oak,1 Elm,2 ,3 Yew,4", &[]),
+        ("2026-01-31,1 2026-02-28,2 Year,3", &[4]),
+        (&format!("{MIXED_CASE},1 {MIXED_CASE},5 Total,6"), &[4]),
     ] {
-        let file = format!("Fund,Value\n{}", rows.replace(' ', "\n"));
-        assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), line, "{rows}");
+        for heading in ["Fund", "Fund::text"] {
+            assert_eq!(totals(&format!("{heading},Value\n{}", rows.replace(' ', "\n"))), lines, "{rows}");
+        }
     }
 }
 
 #[test]
 fn a_total_is_told_by_all_its_columns() {
-    for (file, line) in [
-        ("Date,Fund,Value\n2025-12-31,Oak,100.50\n2025-12-31,Elm,200.25\n2025-12-31,,300.75", Some(4)),
-        ("Fund,Day,Value\nOak,2025-12-31,100.50\nElm,2025-12-31,200.25\nGroup,2025-12-31,300.75", Some(4)),
-        ("Fund,Year,Value\nOak,2025,100.50\nElm,2025,200.25\nGroup,2025,300.75", Some(4)),
-        ("Fund,Fee,Value\nOak,5,100.50\nElm,0,200.25\nGroup,5,300.75", Some(4)),
-        ("Fund,Year,Value\nOak,2025,100.50\nTotal Return,2025,7\nElm,2025,200.25", None),
+    for (file, lines) in [
+        ("Date,Fund,Value\n2025-12-31,Oak,100.50\n2025-12-31,Elm,200.25\n2025-12-31,,300.75", &[4][..]),
+        ("Fund,Day,Value\nOak,2025-12-30,100.50\nElm,2025-12-29,200.25\nGroup,2025-12-31,300.75", &[4]),
+        ("Fund,Year,Value\nOak,2025,100.50\nElm,2025,200.25\nGroup,2025,300.75", &[4]),
+        ("Fund,Fee,Value\nOak,5,100.50\nElm,0,200.25\nGroup,5,300.75", &[4]),
+        ("Date,Account,Value\n2025-12-31,Fund NAV,300.75\n2025-12-31,Cash,100.50\n2025-12-31,Coins,200.25", &[2]),
+        ("Fund;Value\nOak;1.000\nElm;2,5\nGroup;1.002,5", &[4]),
+        ("Fund,Year,Value\nOak,2025,100.50\nTotal Return,2025,7\nElm,2025,200.25", &[]),
+        ("Fund,Year,Value\nOak,2025,100.50\nTotal Return,2025,7", &[]),
+        ("Block,Code\n100,001\n200,002\n300,003", &[]),
     ] {
-        assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), line, "{file}");
+        assert_eq!(totals(file), lines, "{file}");
     }
 }
 
 #[test]
 fn a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance() {
-    let refused_line =
-        |rows: &str| import::any_table(format!("date,amount,memo\n{rows}").as_bytes(), None).err().map(|it| it.line);
-    assert_eq!(
-        refused_line("2025-01-01,100,Fee\n2025-01-02,200,Fee\n2025-01-31,300,\n2025-02-04,50,Rent"),
-        Some(Some(4))
-    );
     for memo in ["", "Net fee", "Total Return"] {
         let day = |third: u32| format!("2025-01-01,100,Fee\n2025-01-01,200,Fee\n2025-01-01,{third}00,{memo}\n");
-        assert_eq!(refused_line(&String::from_iter((1..40).map(day))), None, "{memo}");
-        assert_eq!(refused_line(&String::from_iter([3, 3, 7].map(day))), Some(Some(4)), "{memo}");
+        assert!(totals(&format!("date,amount,memo\n{}", String::from_iter((1..40).map(day)))).is_empty(), "{memo}");
     }
 }
 
@@ -195,11 +263,6 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
         ("31-Dec-25", "date: 2025-12-31"),
         ("31-Dec-2045", "date: 2045-12-31"),
         ("2025-07-01 17:00 EST", "summer time"),
-        ("9 Jun 2025 17:00 EDT", "give its offset"),
-        ("9 Jun 2025 17:00 GMT+2", "give its offset"),
-        ("9 Jun 2025 17:00 -0500 EST", "give its offset"),
-        ("9 Jun 2025 17:00 Pacific Daylight Time", "give its offset"),
-        ("9 Jun 2025 17:00 called the client", "head it t::text"),
         ("31-Dec-45", "either century"),
         ("2025-10-26 01:30 Europe/London", "when the clocks change"),
         ("2025-09-07 00:00 America/Santiago", "when the clocks change"),
@@ -212,65 +275,6 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
 }
 
 #[test]
-fn numbers_among_words_or_codes_are_not_left_to_sort_as_text() {
-    for values in ["007\n9\n10", "pending\n9\n10\nopen\nopen", "a\n-1\n-2\nb\nc"] {
-        let refused = read(&format!("n\n{values}")).unwrap_err();
-        assert!(refused.starts_with("line 4: ") && refused.contains("would sort before"), "{refused}");
-        assert!(read(&format!("n::text\n{values}")).is_ok());
-    }
-    assert_eq!(read("n\n007\n009\n010\n120").unwrap(), ["n text: 007 009 010 120"]);
-}
-
-#[test]
-fn times_are_not_left_to_sort_as_text_whatever_follows_them() {
-    let zones = ["17:00 Eastern time", "17:00 heure de Paris", "17:00 (New York)", "5:00 p.m. London close"];
-    for time in zones.into_iter().chain(["at 17:00", "5pm Eastern time", "5 p.m.", "17h00", "- 17:00 in Tokyo"]) {
-        let rows = format!("9 Jun 2025 {time}\n30 Jun 2025 {time}");
-        assert!(read(&format!("t\n{rows}")).is_err_and(|it| it.starts_with("line 2: in t,")), "{time}");
-        assert!(read(&format!("t::text\n{rows}")).is_ok());
-    }
-    for notes in ["9 Jun 2025 17:00 called Ann\nPaid\nOpen", "9 Jun 2025 5 amendments", "2025-06-09-17", "2025060917h1"]
-    {
-        assert!(read(&format!("note\n{notes}")).unwrap()[0].starts_with("note text"), "{notes}");
-    }
-}
-
-#[test]
-fn a_total_is_refused_though_it_looks_like_a_fund_a_year_or_a_journals_line() {
-    for (file, line) in [
-        ("Fund,Value\nAll Weather,1234.56\nAll Weather Total,1234.56", 3),
-        ("Fund,Fee per year\nOak,2000\nOak Total,2000", 3),
-        ("Date,Account,Value\n2025-12-31,Fund NAV,300.75\n2025-12-31,Cash,100.50\n2025-12-31,Coins,200.25", 2),
-    ] {
-        assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), Some(line), "{file}");
-    }
-}
-
-#[test]
-fn a_scale_is_told_from_an_ordinary_name() {
-    let passes = |file: &str, name| import::any_table(file.as_bytes(), None).unwrap().check_file_name(name).is_ok();
-    let scaled = "books in thousands.csv|nav_2025-12-31_millions.xlsx|BooksInThousands.csv|nav ($000).csv|nav USD'000.csv|\
-        nav_000s.csv|nav-kUSD.csv|Bestand TEUR.xlsx|in Tsd. EUR.csv|en milliers d'euros.csv|nav €m.csv|nav k€.csv|残高(千円).csv";
-    for name in scaled.split('|') {
-        assert!(!passes("Fund,Value\nOak,5", name), "{name}");
-        for file in ["Fund,Value::numeric\nOak,5", "Fund,Value (thousands)\nOak,5", "Fund,Desk\nOak,Ann"] {
-            assert!(passes(file, name), "{file}");
-        }
-    }
-    let ordinary = "Thousand Oaks.csv|Office in Thousand Oaks.csv|over USD 5 million.csv|over 5 million USD.csv|part-000.csv|\
-        fund-k-usd.csv|TUSD.csv|mUSD.csv|10-K 2025.xlsx|over $10,000.csv|top 5k.csv|thousands of rows.csv|Miles.csv|plan_b.csv";
-    for name in ordinary.split('|') {
-        assert!(passes("Fund,Value\nOak,5", name), "{name}");
-    }
-}
-
-#[test]
-fn known_issue_a_fund_named_total_return_is_refused_as_a_total() {
-    let file = "Fund,Year\nOak,2025\nTotal Return,2025";
-    assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), Some(3));
-}
-
-#[test]
-fn known_issue_a_time_between_a_weekday_and_a_zones_name_is_text() {
-    assert!(read("Price,Struck\n7,Mon 9 Jun 2025 17:00 Eastern time").unwrap()[1].starts_with("struck text: "));
+fn known_issue_a_subtotal_among_the_rows_is_not_seen_without_an_exact_label() {
+    assert!(totals("Fund,Value\nOak,1\nElm,2\nEurope,3\nYew,4\nAsh,5\nAsia,9").is_empty());
 }

@@ -64,6 +64,10 @@ fn funds(file: impl AsRef<[u8]>) -> Result<BTreeMap<String, Vec<Ownership>>, Imp
     funds_with(file, &Options::default())
 }
 
+fn own_table(file: impl AsRef<[u8]>) -> Result<import::AnyTable, ImportError> {
+    import::any_table(file.as_ref(), &Options::default(), None)
+}
+
 /// Every balance in base units, by fund and token.
 #[track_caller]
 fn amounts(read: Result<BooksFile, ImportError>) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! Workbooks, written part by part so that a test says just what each cell holds.
 
-use crate::{WALLET, amounts, assert_refused, books, books_with, funds, ignoring, naming};
+use crate::{WALLET, amounts, assert_refused, books, books_with, funds, ignoring, naming, own_table};
 use import::{Options, Unit};
 use std::io::{Cursor, Write};
 use zip::{ZipWriter, write::SimpleFileOptions};
@@ -381,7 +381,7 @@ fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
 fn time(format: u8, days: &str) -> String {
     let mut parts = parts(&[sheet(&format!("t\n<c s=\"1\"><v>{days}</v></c>"))]);
     parts.iter_mut().for_each(|part| part.1 = part.1.replace("numFmtId=\"14\"", &format!("numFmtId=\"{format}\"")));
-    import::any_table(&zipped(&parts), None).unwrap().columns[0].values().flatten().collect()
+    own_table(zipped(&parts)).unwrap().columns[0].values().flatten().collect()
 }
 
 #[test]
@@ -407,21 +407,23 @@ fn a_row_of_a_workbook_has_the_limits_of_any_other() {
 }
 
 #[test]
-fn a_format_that_scales_a_column_of_an_own_table_is_refused_until_its_type_is_stated() {
-    let read = |code, heading: &str| {
-        let table = import::any_table(&formatted(code, &format!("fund|{heading}\nYew|@")), None);
-        table.map(|it| String::from_iter(it.columns[1].values().flatten()))
-    };
-    for code in ["#,##0,", "0.0,,", "0\"k\"", "0\\M", "#,##0\",000\"", "0 \"Tsd.\"", "0 \"T€\"", "0 [$TEUR]", r"0\.00"]
-    {
-        assert_refused(read(code, "value").map(|_| code), 2, "value::numeric");
-        assert_eq!(read(code, "value::numeric").unwrap(), "5000");
+fn an_own_table_has_the_numbers_that_its_cells_hold_whatever_their_format() {
+    for code in ["#,##0,", "0.0,,", "0\"k\"", "0 [$TEUR]", r"0\.00", "0.0%", "#,##0.00_);(#,##0.00)", "0 \"days\""] {
+        let table = own_table(formatted(code, "fund|value\nYew|@")).unwrap();
+        assert_eq!(table.columns[1].sum().as_deref(), Some("5000"), "{code}");
     }
-    for code in
-        ["0.0%", "#,##0.00_);(#,##0.00)", "[$€-407] 0", "0.0\"x\"", "0 \"days\"", "0 \"bps\"", "0 \"TK1\"", "000-00"]
-    {
-        assert_eq!(read(code, "value").as_deref(), Ok("5000"), "{code}");
-    }
+}
+
+#[test]
+fn a_title_and_a_total_in_a_workbook_are_left_out_once_the_user_says_so() {
+    let file = workbook(&[sheet(
+        "|Values in thousands\n|Fund|Value\n|Oak|#0.1\n|Elm|#0.2\n|Group|#0.30000000000000004\n|Unaudited",
+    )]);
+    assert_refused(own_table(&file), 1, "--ignore-text \"Values in thousands\"");
+    let read = |total_row| import::any_table(&file, &naming("Values in thousands|Unaudited"), total_row);
+    assert_refused(read(None), 5, "is the sum of the others in value");
+    let table = read(Some(import::TotalRow::Drop)).unwrap();
+    assert_eq!((table.columns[1].sum().as_deref(), table.skipped_lines), (Some("0.3"), vec![1, 5, 6]));
 }
 
 #[test]
@@ -437,11 +439,11 @@ fn a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named()
     ] {
         assert_refused(read(&file, name, "Draft"), 1, &format!("{text:?} is not read"));
         assert_eq!(amounts(read(&file, name, text)), ["7"]);
-        assert_refused(import::any_table(&file, Some(name.into())), None, "amount::numeric");
+        let own = import::any_table(&file, &Options { sheet: Some(name.into()), ..Options::default() }, None);
+        assert_eq!(own.unwrap().columns[2].sum().as_deref(), Some("7"), "an own table is read as it stands");
     }
     for cover in ["Thousand Oaks LP\nMateriality is USD 5 million", "No thousands separator", "Fund|Desk|NAV ($m)"] {
         assert_eq!(amounts(read(&covered(cover), "S1", "Draft")), ["7"]);
-        assert!(import::any_table(&covered(cover), Some("S1".into())).is_ok(), "{cover}");
     }
 }
 

@@ -387,6 +387,6 @@ async fn a_scale_in_a_files_name_is_refused_until_it_is_named() -> Result<()> {
     let [reconciled, ..] = on_every_path(&world, books.1, &["--prices", text(&prices)]).await?;
     assert_refused(reconciled, "It is a file's name");
     let query = ["sql", "select price from prices", "--table", &format!("prices={}", text(&prices))];
-    assert_refused(cli(&world.cluster.manifest, &query).await, "price::numeric");
+    cli(&world.cluster.manifest, &query).await?;
     Ok(())
 }

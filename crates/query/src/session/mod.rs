@@ -77,7 +77,8 @@ impl Session {
     pub(crate) fn new(engine: Arc<Engine>, snapshot: Snapshot, user: &User) -> Self {
         let share = engine.share(&user.name);
         let memory = share.memory.for_request();
-        let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
+        let tables =
+            Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default(), guessed: Default::default() });
         let (catalog, state, zone, findings) = Default::default();
         let session = Self { engine, share, memory, tables, catalog, state, zone, hex_is_text: false, findings };
         session.add_schema(SCHEMA, session.tables.clone());
@@ -133,10 +134,11 @@ impl Session {
         self.tables.table_names().into_iter().filter_map(with_columns).collect()
     }
 
-    pub fn add_table(&self, Extra { name, rows, .. }: Extra) -> Result<(), QueryError> {
+    pub fn add_table(&self, Extra { name, rows, guessed, .. }: Extra) -> Result<(), QueryError> {
         if self.tables.table_exist(&name) {
             return invalid!("there is a table named {name} already");
         }
+        self.tables.guessed.lock().extend(guessed);
         self.tables.extra.lock().insert(name, Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?));
         Ok(())
     }

@@ -133,6 +133,7 @@ impl Session {
         let (mut statement, _tree) = sql.statement(&self.memory)?;
         let reads_clock = sql::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
+        sql::guessed_text::check(&plan, &self.tables.guessed.lock())?;
         let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;
         let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;

@@ -21,7 +21,7 @@ use datafusion::catalog::{SchemaProvider, TableProvider};
 use datafusion::common::Result;
 use ledger::User;
 use parking_lot::Mutex;
-use sql::tables::Kind;
+use sql::{guessed_text::GuessedText, tables::Kind};
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 /// The schema `public`. A table is made when a query names it.
@@ -29,6 +29,8 @@ pub(crate) struct Tables {
     pub snapshot: Snapshot,
     pub user: User,
     pub extra: Mutex<BTreeMap<String, Arc<dyn TableProvider>>>,
+    /// The columns of those that may not be ordered.
+    pub guessed: Mutex<Vec<GuessedText>>,
 }
 
 impl Tables {

@@ -4,6 +4,7 @@ use super::registries::{batch, schema, texts};
 use crate::{ADDRESS, Extra, HASH, NUMERIC, QueryError};
 use datafusion::arrow::datatypes::{DataType, TimeUnit::Microsecond};
 use sql::exact::{convert::strict_cast, type_name};
+use sql::guessed_text::GuessedText;
 
 impl Extra {
     /// From each column's name, the name of its type in SQL, and its values as SQL writes them.
@@ -19,6 +20,12 @@ impl Extra {
             arrays.push(if kind.is_temporal() { strict_cast(&values, kind)? } else { values });
             fields.push((column, kind.clone()));
         }
-        Ok(Self { name: name.into(), rows: batch(schema(&fields), arrays)?, unless_named: None })
+        Ok(Self { name: name.into(), rows: batch(schema(&fields), arrays)?, unless_named: None, guessed: Vec::new() })
+    }
+
+    /// Says that `column` was only guessed to be text, and has a value with a digit, so that no statement may order it.
+    pub fn doubt_order(&mut self, column: &str, value: &str) {
+        let example = value.chars().take(100).collect();
+        self.guessed.push(GuessedText { table: self.name.clone(), column: column.into(), example });
     }
 }

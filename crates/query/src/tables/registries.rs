@@ -206,6 +206,8 @@ pub struct Extra {
     pub rows: RecordBatch,
     /// If its headings could be a row of values: the refusal of a statement that reads it and names none of its columns.
     pub unless_named: Option<String>,
+    /// Its columns that may not be ordered.
+    pub guessed: Vec<sql::guessed_text::GuessedText>,
 }
 
 impl Extra {
@@ -224,6 +226,6 @@ impl Extra {
         columns.iter_mut().for_each(Array::shrink_to_fit);
         let schema =
             schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC), ("token_id", NUMERIC)]);
-        Ok(Self { name: "books".into(), rows: batch(schema, columns)?, unless_named: None })
+        Ok(Self { name: "books".into(), rows: batch(schema, columns)?, unless_named: None, guessed: Vec::new() })
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! `LEDGERPROOF_TEST_SEEDS=1000..9000` tries other queries.
 
+mod guessed_text;
+
 use crate::balances::with_balances;
 use crate::fixture::*;
 use futures::{StreamExt, stream};

@@ -71,11 +71,13 @@ const FIELDS = {
   "--places": "“Decimal places kept”",
   "--prices": "“Prices file”",
   "--sheet": "“Sheet”",
+  "--total-row": "“Total rows”",
   "--unit": "“Unit”",
 };
 
 /** An option in brackets, as a refusal names it, with any value. */
-export const OPTION = /\((--[a-z-]+)(?: tokens| base| dmy or mdy| day| transaction| ("[^"]*"(?: or "[^"]*")?))?\)/g;
+export const OPTION =
+  /\((--[a-z-]+)(?: tokens| base| dmy or mdy| day| transaction| keep| drop| ("[^"]*"(?: or "[^"]*")?))?\)/g;
 
 /** @type {(message: string) => string} */
 const inScreenWords = (message) =>

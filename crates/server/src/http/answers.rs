@@ -8,7 +8,7 @@ use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, Unread, dated_in_unit};
 use super::logging::{Entry, bounded};
-use super::own_tables::{OwnTable, OwnTables};
+use super::own_tables::{OwnTable, OwnTables, Summaries};
 use super::parts::{self, JSON};
 use super::question::{Question, Start};
 use super::request::{Caller, NoParams, Params};
@@ -140,7 +140,7 @@ impl SqlRequest {
         let tables = OwnTables::decode(self.tables)?;
         let named = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
         entry.rename(tables.noted_on(named));
-        let mut tables = tables.read()?;
+        let (mut tables, summaries) = tables.read()?;
         let ask = Ask { provisional: self.provisional.unwrap_or(false), period, ..caller.ask() };
         let [_, end] = ask.edges(&caller.view, [None, at.as_ref().map(api::rows::text).as_deref()])?;
         let (at, written_at) = end.map(|end| (end.at, end.text)).unzip();
@@ -150,7 +150,16 @@ impl SqlRequest {
         if let Some(file) = &books {
             tables.insert(0, books_table(&file.books)?);
         }
-        Ok(SqlQuery { sql, ask, written_at, books, tables, format, is_streamed: self.stream.unwrap_or(true) })
+        Ok(SqlQuery {
+            sql,
+            ask,
+            written_at,
+            books,
+            tables,
+            summaries,
+            format,
+            is_streamed: self.stream.unwrap_or(true),
+        })
     }
 }
 
@@ -161,6 +170,7 @@ struct SqlQuery {
     written_at: Option<String>,
     books: Option<BooksFile>,
     tables: Vec<Extra>,
+    summaries: Summaries,
     format: Format,
     is_streamed: bool,
 }
@@ -178,6 +188,7 @@ enum Format {
 #[utoipa::path(post, path = "/v1/sql", request_body = SqlRequest, responses(
     (status = OK, content((Object = "application/json"), (String = "text/csv"), ("application/vnd.apache.parquet")),
         description = "The bound, `columns`, `rows` and `warnings`; or a CSV or Parquet file. \
+        `tables`, or a file's header `Own-Tables`, has the rows of each own table, and each column's type and sum. \
         A stream that fails ends with an `INCOMPLETE_EXPORT` line, and is broken off."),
     ApiError,
 ))]
@@ -200,7 +211,7 @@ async fn sql(
 }
 
 async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller, body: &Content) -> Result<Response> {
-    let SqlQuery { sql, ask, written_at, books, tables, format, is_streamed } =
+    let SqlQuery { sql, ask, written_at, books, tables, summaries, format, is_streamed } =
         match body.short_json::<SqlRequest>().transpose()?.filter(|request| !request.has_files()) {
             Some(request) => request.read(&caller, entry)?,
             None => body.read(|json| parse_json::<SqlRequest>(json)?.read(&caller, entry)).await?,
@@ -213,7 +224,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
     let (content_type, write): (_, fn(query::Answer) -> _) = match format {
         Format::Json => {
             let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, tables).await?;
-            return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], body))));
+            return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], summaries.added_to(body)))));
         }
         Format::Csv => ("text/csv; charset=utf-8", query::Answer::csv),
         Format::Parquet => ("application/vnd.apache.parquet", query::Answer::parquet),
@@ -221,7 +232,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
     let answer = node.engine.sql(view, &sql, ask, &caller.user, tables).await?;
     let (stamp, parts) = (answer.bound, write(answer));
     let export = Export::prepare(parts.err_into(), version, is_streamed, &node.export_spool).await?;
-    Ok(unread.noted_on(bounded(stamp, export.send(content_type))))
+    Ok(unread.noted_on(summaries.noted_on(bounded(stamp, export.send(content_type)))))
 }
 
 /// A page, which says so if its list is of one token, or starts after block 0.
