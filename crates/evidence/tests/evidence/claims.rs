@@ -64,7 +64,8 @@ fn a_token_that_is_left_out_is_named_where_the_rows_are_called_complete() {
 /// A rebase names no wallet, and a reconciliation has no row to mark for a balance that agrees.
 #[test]
 fn a_held_token_with_events_that_no_rule_counts_is_warned_of() {
-    for (tokens, warnings) in [(0, 0), (1, 1)] {
+    // The other warning is of the negative balance.
+    for (tokens, warnings) in [(0, 1), (1, 2)] {
         let unexplained = Some(evidence::Unexplained { wallet_events: 0, tokens, harmless_version: 2 });
         let draft = changed(|report| (report.unexplained, report.shared_wallets) = (unexplained, None));
         assert_eq!(verify(&file(draft), &WORLD.keys()).unwrap().verdict(None).warnings.len(), warnings);

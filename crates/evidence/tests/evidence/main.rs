@@ -6,6 +6,7 @@ mod forgeries;
 mod histories;
 mod log;
 mod matched;
+mod negative;
 mod packages;
 mod proofs;
 mod python;

@@ -15,7 +15,7 @@ const B: Address = Address::repeat_byte(0xa2);
 const C: Address = Address::repeat_byte(0xa3);
 
 /// Its topics and its data.
-type Log = ([[u8; 32]; 4], Vec<u64>);
+pub type Log = ([[u8; 32]; 4], Vec<u64>);
 
 /// The transaction and the event of each echo in [`transactions`].
 const ECHOES: [(u32, u32); 6] = [(0, 0), (1, 1), (2, 0), (2, 1), (5, 0), (5, 1)];
@@ -48,7 +48,7 @@ fn transactions() -> [Vec<Log>; 7] {
     ]
 }
 
-fn planted(Block { header, .. }: Block, transactions: impl IntoIterator<Item = Vec<Log>>) -> Block {
+pub fn planted(Block { header, .. }: Block, transactions: impl IntoIterator<Item = Vec<Log>>) -> Block {
     let (mut body, mut counts) = (Vec::new(), Vec::new());
     for (tx_index, logs) in (0..).zip(transactions) {
         body::put_transaction(&mut body, tx_index, logs.len() as u32, &[tx_index as u8; 32]);

@@ -17,6 +17,7 @@ mod folders;
 mod forks;
 mod interface;
 mod manual;
+mod marks;
 mod operations;
 mod overload;
 mod promises;

@@ -245,11 +245,27 @@ async fn assert_certified_as_then(site: &Site, manifest: &Manifest, token: &str,
     cli_as(manifest, token, &["certify", "fund-0001", "--at=2025-12-31T23:59:50Z", &pin, "--out", text(&again)])
         .await?;
     let read = |path: PathBuf| anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(path)?)?);
-    let (then, now) = (read(site.dir.join("certificate.json"))?, read(again)?);
+    let (mut then, mut now) = (read(site.dir.join("certificate.json"))?, read(again)?);
+    without_new_marks(&mut now, &mut then);
     for member in ["/format", "/report/answer", "/report/tokens_version", "/report/tokens_digest"] {
         assert_eq!(now.pointer(member), then.pointer(member), "{member}");
     }
     Ok(())
+}
+
+/// Up to 0.6.0 no certificate marked its negative balances. `verify` has checked the marks, the digest and the signature.
+fn without_new_marks(now: &mut Value, then: &mut Value) {
+    if now["report"]["negative_balances"].is_null() || !then["report"]["negative_balances"].is_null() {
+        return;
+    }
+    for file in [now, then] {
+        let answers = file["report"]["answer"].as_object_mut().into_iter().flat_map(|it| it.values_mut());
+        let lists = answers.filter_map(Value::as_object_mut).flat_map(|answer| answer.values_mut());
+        let rows = lists.filter_map(Value::as_array_mut).flatten().filter_map(Value::as_object_mut);
+        rows.for_each(|row| _ = row.remove("negative"));
+        (file["report"]["negative_balances"], file["report"]["rows_hash"]) = (Value::Null, Value::Null);
+        (file["format"], file["signature"]) = (Value::Null, Value::Null);
+    }
 }
 
 /// A backup from before the first rotation has the secret that every node had.
@@ -298,6 +314,11 @@ fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
 fn without_new_fields(now: Value, then: &Value) -> Value {
     match (now, then) {
         (Value::Object(mut now), Value::Object(then)) => {
+            // An answer may have gained warnings, and must have lost none.
+            if let (Some(Value::Array(now)), Some(Value::Array(then))) = (now.get_mut("warnings"), then.get("warnings"))
+            {
+                now.retain(|warning| then.contains(warning));
+            }
             let kept = |(key, then): (&String, _)| Some((key.clone(), without_new_fields(now.remove(key)?, then)));
             Value::Object(then.iter().filter_map(kept).collect())
         }

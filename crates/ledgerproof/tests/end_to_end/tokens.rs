@@ -18,15 +18,15 @@ const ABI: &str = r#"[
     {"type": "event", "name": "Withdrawal", "inputs": [{"name": "src", "type": "address", "indexed": true}, {"name": "wad", "type": "uint256", "indexed": false}]}
 ]"#;
 
-fn address(byte: u8) -> String {
+pub fn address(byte: u8) -> String {
     format!("0x{}", format!("{byte:02x}").repeat(20))
 }
 
-fn party(byte: u8) -> String {
+pub fn party(byte: u8) -> String {
     format!("0x{:0>64}", &address(byte)[2..])
 }
 
-fn number(value: u64) -> String {
+pub fn number(value: u64) -> String {
     format!("{value:#066x}")
 }
 
@@ -52,7 +52,7 @@ fn planted() -> String {
 }
 
 /// What a command prints as JSON, whatever its exit code.
-fn ask(world: &World, line: &str) -> Result<Value> {
+pub fn ask(world: &World, line: &str) -> Result<Value> {
     let mut command = Command::new("sh");
     command.args(["-c", r#""$@" || [ $? = 1 ]"#, "sh"]).arg(&world.turn.site.binary).args(line.split(' '));
     command.args(["--format", "json", "--url", world.client().url(), "--token", &world.cluster.manifest.token]);

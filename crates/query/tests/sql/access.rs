@@ -49,7 +49,8 @@ impl HoldingsSource for OneTokenEach {
         let token = Cells::bytes([EDGE.parse::<Address>().ok()].into_iter());
         let amount = Cells::texts([Some(format!("-{}", bound.block))].into_iter());
         let no_item = Cells::texts([None::<String>].into_iter());
-        let columns = vec![token, amount, no_item, Cells::flags([false].into_iter()), Cells::flags([true].into_iter())];
+        let marks = [false, true, true].map(|mark| Cells::flags([mark].into_iter()));
+        let columns = [token, amount, no_item].into_iter().chain(marks).collect();
         Box::pin(futures::stream::iter([Ok(Listed { columns, wallet_events: [2, 3] })]))
     }
 }

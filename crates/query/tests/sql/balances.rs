@@ -37,7 +37,7 @@ impl Uneven {
             "tx_index" | "event_index" | "wallet_count" => Cells::integers(rows().map(|row| row.checked_sub(1))),
             "tx_hash" | "sender" | "recipient" => Cells::bytes(rows().map(|_| None::<B256>)),
             "block_time" => Cells::times(rows().map(|_| jiff::Timestamp::UNIX_EPOCH)),
-            "undecoded" | "unexplained" => Cells::flags(rows().map(|_| false)),
+            "undecoded" | "unexplained" | "negative" => Cells::flags(rows().map(|_| false)),
             _ => Cells::texts(rows().map(|_| Some(first))),
         };
         list.fields().into_iter().map(column).collect()

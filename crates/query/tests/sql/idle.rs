@@ -31,7 +31,7 @@ impl HoldingsSource for OneSlot {
     ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let column = |(name, _): (&str, _)| match name {
             "token" => Cells::addresses((0..ROWS_IN_LIST).map(|nth| Address::left_padding_from(&nth.to_be_bytes()))),
-            "undecoded" | "unexplained" => Cells::flags(repeat_n(false, ROWS_IN_LIST)),
+            "undecoded" | "unexplained" | "negative" => Cells::flags(repeat_n(false, ROWS_IN_LIST)),
             _ => Cells::texts(repeat_n(Some(1), ROWS_IN_LIST)),
         };
         let slots = self.0.clone();

@@ -77,7 +77,10 @@ impl HoldingsSource for Pages {
             most.fetch_max(now.fetch_add(1, Relaxed) + 1, Relaxed);
             sleep(Duration::from_millis(5)).await;
             now.fetch_sub(1, Relaxed);
-            let column = |_| Cells::texts(std::iter::repeat_n(None::<u8>, rows));
+            let column = |(name, _): (&str, _)| match name {
+                "negative" => Cells::flags(std::iter::repeat_n(false, rows)),
+                _ => Cells::texts(std::iter::repeat_n(None::<u8>, rows)),
+            };
             Ok(Listed { columns: list.fields().into_iter().map(column).collect(), wallet_events: [0, 0] })
         };
         stream::once(page).boxed()

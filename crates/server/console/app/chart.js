@@ -14,6 +14,9 @@ import { amount, bySymbol, symbolOf } from "./values.js";
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1080, 320, 84, 1040, 16, 270];
 const QUARTERS = [0, 1, 2, 3, 4];
 
+const nameOf = (/** @type {Token} */ held) =>
+  `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}${held.token_id ? ` item ${held.token_id}` : ""}`;
+
 /** @type {Tab} */
 export function chartTab(panel, { fund, wallet, at, after, period, token, token_id, provisional }, page) {
   /** @type {(stamp: Stamp, signal: AbortSignal) => Promise<Token[]>} Those that were held at some time in the period. */
@@ -42,8 +45,6 @@ export function chartTab(panel, { fund, wallet, at, after, period, token, token_
       first = tokens.find((held) => held.token === found.token && held.token_id === found.token_id);
       if (!first) tokens.unshift((first = found));
     }
-    const nameOf = (/** @type {Token} */ held) =>
-      `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}${held.token_id ? ` item ${held.token_id}` : ""}`;
     if (!tokens.length) return bounded(answer, empty("Nothing was held in this period."));
     const choice = h("select", { class: "wide", change: () => draw(true) });
     for (const held of tokens)
@@ -66,24 +67,13 @@ export function chartTab(panel, { fund, wallet, at, after, period, token, token_
       load(figure, signal, async (signal) => {
         const params = { fund, wallet, after, period, provisional, ...asset, ...pinned(answer) };
         /** @type {Stamp & Omit<Token, "token"> & { points: Point[] }} */
-        const {
-          points,
-          symbol,
-          decimals,
-          block_hash: hash,
-          warnings,
-        } = await get("console/balances", { params, signal });
-        if (hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);
+        const series = await get("console/balances", { params, signal });
+        if (series.block_hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);
         // The holdings name only the tokens that are held at the end.
-        const named = { ...chosen, symbol, decimals };
+        const named = { ...chosen, symbol: series.symbol, decimals: series.decimals };
         option.text = nameOf(named);
-        return h(
-          "div",
-          {},
-          warningList(warnings),
-          h("div", { class: "scroll" }, plot(points, named)),
-          pointTable(points, named),
-        );
+        const drawn = h("div", { class: "scroll" }, plot(series.points, named));
+        return h("div", {}, warningList(series.warnings), drawn, pointTable(series.points, named));
       });
     }
 

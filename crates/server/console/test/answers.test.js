@@ -30,13 +30,13 @@ test("the chart keeps the unit of a token that the fund no longer holds", async 
 });
 
 test("an unexplained event raises a warning and a mark, and each leads to its events", async () => {
-  const warning = "Events that are in no balance may have moved one";
+  const warning = "Tokens' events that name these wallets and are in no balance";
   await user.visit("/fund?fund=known&at=120");
   await user.sees("through block 120");
   assert.equal(await page.getByText(warning).count(), 0);
   await user.visit("/fund?fund=known&at=127");
   await user.sees(warning);
-  await user.sees("These wallets are named in 1 unexplained event.");
+  await user.sees(`${warning}: 1.`);
   await user.photograph("unexplained");
   await user.follow("List them");
   await user.sees(/^Events 1$/);
@@ -223,7 +223,7 @@ test("a wallet that the fund does not own is a break, and one that it shares is 
   await reconcile(`fund,wallet,token,amount\nknown,${WALLET},${KEPT},700\nknown,${OTHER},${KEPT},5`);
   await user.sees("1 break");
   await user.sees(/Wallet not owned 0xa2a2/);
-  await user.sees("Several funds own 1 wallet at once");
+  await user.sees("Wallets that several funds own at once: 1.");
   await user.sees(/^rival$/);
 });
 
@@ -493,8 +493,8 @@ test("a later page of movements still warns of the wallets' unexplained events",
     route.continue({ url: route.request().url().replace("limit=50", "limit=1") }),
   );
   await user.visit("/fund?fund=known&tab=movements&at=127");
-  await user.sees("These wallets are named in 1 unexplained event");
+  await user.sees("name these wallets and are in no balance: 1.");
   await user.press("Next");
   await user.sees("Movements 2");
-  await user.sees("These wallets are named in 1 unexplained event");
+  await user.sees("name these wallets and are in no balance: 1.");
 });

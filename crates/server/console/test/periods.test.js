@@ -97,10 +97,12 @@ test("a reconciliation and a query are at the period that is chosen", async () =
   await user.sees("through block 120");
 });
 
-test("an answer that lacks Ethereum's native coin says so", async () => {
+test("an answer shows whatever the node warns of", async () => {
   await page.route(/v1\/holdings\?/, async (route) =>
-    route.fulfill({ json: { ...(await (await route.fetch()).json()), lacks_native_coin: true } }),
+    route.fulfill({
+      json: { ...(await (await route.fetch()).json()), warnings: ["This leaves out the native coin. <b>"] },
+    }),
   );
   await user.visit("/fund?fund=known&at=5");
-  await user.sees("This leaves out the native coin");
+  await user.sees("This leaves out the native coin. <b>");
 });

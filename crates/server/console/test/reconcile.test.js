@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { BINARY } from "./demo.js";
-import { LARGE, SOLD, books, demo, page, reconcile, user } from "./known.js";
+import { LARGE, OTHER, SOLD, STAYS, books, demo, page, reconcile, user } from "./known.js";
 
 /** @type {(table: string) => Promise<string[]>} */
 const rowsOf = (table) => page.getByRole("region", { name: table, exact: true }).locator("tbody tr").allTextContents();
@@ -98,6 +98,42 @@ test("small differences that just reach the threshold are no agreement", async (
   await page.getByLabel("Threshold").fill("0.8");
   await user.press("Reconcile");
   await user.sees("they are worth 0.80. So the books do not agree.");
+});
+
+test("the screen has every warning of its certificate, that of netted rows too", async () => {
+  await demo.api("funds", `fund,wallet\nnetting,${STAYS}`);
+  /** @type {{ movements: { time: string }[] }} */
+  const { movements } = await demo.api("movements?fund=netting&after=39&at=45");
+  const [day, ...others] = new Set(movements.map((row) => row.time.slice(0, 10)));
+  assert.deepEqual([movements.length, others], [3, []]);
+  await user.visit("/fund?fund=netting&tab=reconcile&at=45");
+  await user.follow("Transactions");
+  await page.getByLabel("After block").fill("39");
+  await page.getByLabel("A row may net").selectOption("day");
+  await choose("Books file", `fund,date,token,amount\nnetting,${day},BIG,${-LARGE}`);
+  await user.press("Reconcile");
+  await user.sees("The books agree with the chain");
+  const [{ path }, keys] = [await user.download("Download certificate"), await demo.api("keys")];
+  const trusted = ["--chain-key", keys.chain_key, "--cluster-key", keys.cluster_keys.at(-1)];
+  const { files } = JSON.parse(execFileSync(BINARY, ["verify", path, ...trusted, "--format", "json"]).toString());
+  assert.deepEqual((await page.locator(".warnings p").allTextContents()).sort(), files[0].warnings.sort());
+  await demo.api("funds?fund=netting", undefined, "DELETE");
+});
+
+test("a negative balance is marked and warned of on each tab", async () => {
+  for (const tab of ["holdings", "statement", "movements"]) {
+    await user.visit(`/fund?wallet=${OTHER}&tab=${tab}&at=10&token=SOLD`);
+    await user.sees("Negative balances: 1.");
+    assert.equal(await page.locator("tbody .negative").count(), 1, tab);
+  }
+  await user.visit(`/fund?wallet=${OTHER}&at=10`);
+  await user.sees("Negative balances: 4.");
+  await user.photograph("negative");
+  await user.visit(`/fund?wallet=${OTHER}&tab=holdings&at=100&token=SOLD`);
+  await user.sees("through block 100");
+  assert.equal(await page.getByText("Negative balances").count(), 0);
+  await user.visit(`/fund?wallet=${OTHER}&tab=chart&at=100&token=SOLD`);
+  await user.sees(/Negative balances: 43\./);
 });
 
 test("the funds that a file omits are named", async () => {

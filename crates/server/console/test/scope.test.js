@@ -46,9 +46,9 @@ test("every tab counts the same unexplained events of one token", async () => {
   for (const tab of ["holdings", "wallets", "statement", "movements", "unexplained"]) {
     await user.visit(`/fund?fund=known&tab=${tab}&at=127&token=SOLD`);
     await user.sees("Only SOLD.");
-    assert.equal(await page.getByText("These wallets are named in 1 unexplained").count(), 0, tab);
+    assert.equal(await page.getByText("name these wallets and are in no balance").count(), 0, tab);
     await user.visit(`/fund?fund=known&tab=${tab}&at=127&token=KEPT`);
-    await user.sees(/named in 1 unexplained event/);
+    await user.sees("name these wallets and are in no balance: 1.");
   }
   await user.photograph("unexplained-of-token");
   await user.follow("List them");

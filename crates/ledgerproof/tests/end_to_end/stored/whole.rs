@@ -198,8 +198,10 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
         // A package's page has the day on which it was drawn.
         if stored.is_file() {
             let [stored, again] = [fs::read(stored)?, fs::read(again)?].map(|it| serde_json::from_slice::<Value>(&it));
+            let (mut stored, mut again) = (stored?, again?);
+            super::without_new_marks(&mut again, &mut stored);
             let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };
-            assert_eq!(compared(again?), compared(stored?), "{name}");
+            assert_eq!(compared(again), compared(stored), "{name}");
         }
     }
 

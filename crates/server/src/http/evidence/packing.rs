@@ -19,9 +19,9 @@ use zip::write::{PreparedZipFile, SimpleFileOptions, StreamWriter, ZipFileBuilde
 use zip::{CompressionMethod, ZipWriter};
 
 /// The columns of the index's table, after those that say whose row it is.
-const OF_HOLDINGS: &str = "token token_id symbol whole_amount amount decimals undecoded unexplained";
+const OF_HOLDINGS: &str = "token token_id symbol whole_amount amount decimals undecoded unexplained negative";
 const OF_STATEMENTS: &str = "token token_id symbol whole_opening whole_in whole_out whole_joined whole_left \
-    whole_closing whole_internal opening in out joined left closing internal decimals undecoded unexplained";
+    whole_closing whole_internal opening in out joined left closing internal decimals undecoded unexplained negative";
 
 /// A certificate, compressed, with its part of each index.
 pub struct Packed {
