@@ -14,3 +14,5 @@ So a short table whose only row without a memo is the sum of those above is stil
 **Cost.** A lone subtotal in the middle is missed if it is round or has no label, and many ordinary rows have its mark.
 
 **Test.** `a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance`.
+
+**Since.** [An empty cell marks nothing any more](round-total-is-counted-twice.md).

@@ -17,3 +17,5 @@ agree in four significant digits. A longer list of labels alone would miss langu
 
 **What an independent test of the fix found,** run by a model. A fund named Summit or All Weather passed for a label, and so cut the rows of a real total in two. Its year, which equals the one above, also had
 a table with no total refused. The rows are now parted in several ways, and a total of one row must repeat all its figures (`a_total_is_told_by_all_its_columns`).
+
+**Since.** [Two rules replaced these guesses](round-total-is-counted-twice.md), and their tests replaced `a_total_is_refused_whatever_its_label`.

@@ -24,3 +24,5 @@ Dropping the unit was rejected, since a column may mix dollars and euros. `Fund 
 **What is left.** A file with no headings whose first row reads like them, such as `Client` above `Supplier`, still loses that row.
 
 **Test.** `numbers_with_units_are_not_left_to_sort_as_text`, `a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings`, and "a table of text alone loses no row" in the console's `tools.test.js`.
+
+**Since.** [One rule about the order of text](dates-sort-as-text.md) replaced the guess at what would sort wrongly, and its test.

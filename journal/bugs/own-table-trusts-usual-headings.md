@@ -12,3 +12,5 @@ one width still pass. Refusing every column with a number among words was reject
 **Cost.** `select *` of a table of text alone is refused. So is a column of references such as `98` and `1002` among words, even if the query does not sort it.
 
 **Test.** `a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings`, `numbers_among_words_or_codes_are_not_left_to_sort_as_text`.
+
+**Since.** [One rule about the order of text](dates-sort-as-text.md) replaced the guess at what would sort wrongly, and its test.

@@ -11,3 +11,5 @@ And [a date that every row has counted as none](dated-total-is-counted-twice.md)
 An independent test of that fix, run by a model, then had `All Weather Total`, `Oak Total,2000` and a `Fund NAV` above its accounts counted twice. A wrong sum is worse than a refusal, so the refusal is back, and this is open.
 
 **Tests.** `a_total_is_refused_though_it_looks_like_a_fund_a_year_or_a_journals_line`, `known_issue_a_fund_named_total_return_is_refused_as_a_total`.
+
+**Since.** Such a table is still refused, but [`--total-row keep`](round-total-is-counted-twice.md) reads it as it is. Its cases moved to `a_total_is_told_by_an_exact_label_or_by_its_figures` and `a_total_is_told_by_all_its_columns`.

@@ -19,3 +19,5 @@ Now every value that starts with a date and a time looks like a moment, whatever
 **Cost.** A column of notes needs `::text` if half of them start with a date and a time.
 
 **Test.** `times_are_not_left_to_sort_as_text_whatever_follows_them`.
+
+**Since.** [One rule about the order of text](dates-sort-as-text.md) replaced the guess at what would sort wrongly, and its test.
