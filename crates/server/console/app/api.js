@@ -53,6 +53,10 @@ const authorization = () => ({ authorization: `Bearer ${encodeURI(session.token(
 /** @type {(path: string, options: Options) => Promise<Blob>} */
 export const getFile = (path, options) => call(path, options, (response) => response.blob());
 
+/** @type {(path: string, options: Options) => Promise<[Blob, Headers]>} */
+export const getFileWithHeaders = (path, options) =>
+  call(path, options, async (response) => [await response.blob(), response.headers]);
+
 /** @type {<Reply>(path: string, options: Options) => Promise<Reply>} */
 export const get = (path, options) => call(path, options, readJson);
 

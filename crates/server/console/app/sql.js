@@ -1,12 +1,12 @@
 // The SQL editor, the list of tables, and exports.
 
-import { get, getFile } from "./api.js";
+import { get, getFileWithHeaders } from "./api.js";
 import { boundFields, bounded, markWhileEdited, pinned } from "./bound.js";
 import { button, fill, form, h, submitButton } from "./dom.js";
 import { saveExport } from "./export.js";
 import { plural, visible } from "./format.js";
 import { remember } from "./route.js";
-import { sqlFiles } from "./sqlfiles.js";
+import { sqlFiles, tablesAsRead } from "./sqlfiles.js";
 import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
@@ -51,7 +51,7 @@ export function sqlPage(main, params, page) {
     "card editor",
     () => submit(run),
     editor,
-    h("div", { class: "controls" }, ...files.elements),
+    files.element,
     h("div", { class: "controls" }, ...bound.elements),
     h("div", { class: "toolbar" }, actions, exports),
   );
@@ -78,7 +78,7 @@ async function listTables(signal) {
 /** @type {(request: SqlRequest, signal: AbortSignal) => Promise<Child>} */
 async function run(request, signal) {
   const started = performance.now();
-  /** @type {SqlAnswer} */
+  /** @type {SqlAnswer & { tables?: import("./sqlfiles.js").TableSummary[] }} */
   const answer = await get("sql", { body: JSON.stringify(request), signal });
   const took = `${plural(answer.rows.length, "row")} in ${((performance.now() - started) / 1000).toFixed(2)} s`;
   /** @type {Column<unknown[]>[]} */
@@ -96,7 +96,12 @@ async function run(request, signal) {
   const tools = h("div", { class: "spread" }, h("span", { class: "muted" }, took), exports);
   const rows = pagedTable({ name: "result", columns, rows: answer.rows, none: "The query gave no rows.", tools });
   rows.element.classList.add("result");
-  return bounded({ ...answer, readsPresent: !answer.certified && !request.provisional }, outcome, rows.element);
+  return bounded(
+    { ...answer, readsPresent: !answer.certified && !request.provisional },
+    outcome,
+    rows.element,
+    tablesAsRead(answer.tables),
+  );
 }
 
 /** @type {(value: unknown, type: string) => Child} */
@@ -109,6 +114,9 @@ function cell(value, type) {
 /** @type {(request: SqlRequest, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
 async function exportFile(request, format, signal, shown) {
   // A browser drops what it has of a stream that breaks, and the reason with it.
-  const file = await getFile("sql", { body: JSON.stringify({ ...request, format, stream: false }), signal });
-  return saveExport(file, `query.${format}`, shown);
+  const body = JSON.stringify({ ...request, format, stream: false });
+  const [file, headers] = await getFileWithHeaders("sql", { body, signal });
+  const saved = await saveExport(file, `query.${format}`, shown);
+  const tables = headers.get("own-tables");
+  return tables && !shown ? h("div", { class: "sections" }, saved, tablesAsRead(JSON.parse(tables))) : saved;
 }

@@ -1,7 +1,20 @@
 // The files of a SQL query: its text, and the user's own tables.
 
 import { ApiError } from "./api.js";
-import { field, fill, h } from "./dom.js";
+import { card, field, fill, h } from "./dom.js";
+import { plural, visible } from "./format.js";
+
+/**
+ * How a node has read a table. An export's may lack the columns and the lines.
+ * @typedef {object} TableSummary
+ * @property {string} name
+ * @property {number} rows
+ * @property {number} [skipped_rows]
+ * @property {number[]} [skipped_lines]
+ * @property {{ name: string, type: string, sum: string | null }[]} [columns]
+ */
+
+const TOTAL_ROWS = { "": "Refuse the table", drop: "Leave them out", keep: "Read them as ordinary rows" };
 
 /** `Prices 2026.csv` is the table `prices_2026`. */
 const tableName = (/** @type {File} */ { name }) =>
@@ -20,6 +33,42 @@ const base64 = (file) =>
     reader.readAsDataURL(file);
   });
 
+/** @param {File} file What the user says of it. */
+function tableOptions(file) {
+  const [sheet, skipped] = ["The only one", "None"].map((placeholder) => h("input", { type: "text", placeholder }));
+  const totals = h("select", {}, ...Object.entries(TOTAL_ROWS).map(([value, name]) => h("option", { value }, name)));
+  const name = tableName(file);
+  const element = h(
+    "div",
+    { class: "controls", role: "group", "aria-label": `The table ${name}` },
+    field(`Total rows of ${name}`, totals),
+    field("Text to ignore", skipped),
+    /\.xlsx$/i.test(file.name) && field("Sheet", sheet),
+  );
+  const table = async () => ({
+    base64: await base64(file),
+    file_name: file.name,
+    sheet: sheet.value || undefined,
+    ignore_text: skipped.value || undefined,
+    total_row: totals.value || undefined,
+  });
+  return { name, element, table };
+}
+
+/** @type {(tables: TableSummary[] | undefined) => Child} */
+export function tablesAsRead(tables) {
+  /** @type {(table: TableSummary) => Child[]} */
+  function summary({ name, rows, skipped_rows: skipped = 0, skipped_lines: lines = [], columns = [] }) {
+    const named = lines.length ? ` (${lines.join(", ")}${skipped > lines.length ? " and more" : ""})` : "";
+    const without = skipped ? `, without ${plural(skipped, "line")} of its file${named}` : "";
+    const items = columns.map(({ name, type, sum }) =>
+      h("li", {}, h("code", {}, visible(name)), ` ${type}`, sum !== null && `, sum ${sum}`),
+    );
+    return [h("p", {}, h("code", {}, name), ` has ${plural(rows, "row")}${without}.`), h("ul", {}, ...items)];
+  }
+  return tables && card("How your tables were read", ...tables.flatMap(summary));
+}
+
 /** @param {HTMLTextAreaElement} editor */
 export function sqlFiles(editor) {
   const query = h("input", { type: "file", accept: ".sql,.txt" });
@@ -29,20 +78,25 @@ export function sqlFiles(editor) {
     editor.dispatchEvent(new Event("input", { bubbles: true }));
   });
   const [own, names] = [h("input", { type: "file", multiple: true, accept: ".csv,.tsv,.txt,.xlsx" }), h("small")];
-  const chosen = () => [...(own.files ?? [])];
-  own.addEventListener("change", () =>
-    fill(names, chosen().length > 0 && `The query can read ${chosen().map(tableName).join(", ")}.`),
-  );
+  const options = h("div", { class: "sections" });
+  /** @type {ReturnType<typeof tableOptions>[]} */
+  let chosen = [];
+  own.addEventListener("change", () => {
+    chosen = [...(own.files ?? [])].map(tableOptions);
+    fill(names, chosen.length > 0 && `The query can read ${chosen.map(({ name }) => name).join(", ")}.`);
+    fill(options, ...chosen.map(({ element }) => element));
+  });
 
   async function tables() {
-    /** @type {Map<string, { base64: string, file_name: string }>} */
+    /** @type {Map<string, object>} */
     const all = new Map();
-    for (const file of chosen()) {
-      if (all.has(tableName(file))) throw new ApiError("invalid", `two files would be the table ${tableName(file)}`);
-      all.set(tableName(file), { base64: await base64(file), file_name: file.name });
+    for (const { name, table } of chosen) {
+      if (all.has(name)) throw new ApiError("invalid", `two files would be the table ${name}`);
+      all.set(name, await table());
     }
     return all.size ? Object.fromEntries(all) : undefined;
   }
 
-  return { elements: [field("Open a .sql file", query), field("Your own tables", own), names], tables };
+  const files = h("div", { class: "controls" }, field("Open a .sql file", query), field("Your own tables", own), names);
+  return { element: h("div", { class: "sections" }, files, options), tables };
 }

@@ -95,6 +95,56 @@ test("a query from a file reads the user's own tables, with every digit", async 
   assert.deepEqual(await page.locator("tbody td").allTextContents(), row);
 });
 
+test("a title and a total are left out once the user says so, and every answer tells how the table was read", async () => {
+  const rows =
+    "Values in thousands\nFund,Mönth,Value\nOak,Sep 2025,1000000.50\nElm,Dec 2025,2500000\nGroup,,3500000.50";
+  const nav = file("nav in thousands.csv", rows);
+  const [sql, title] = ["select sum(value) from nav_in_thousands", ["--ignore-text", "Values in thousands"]];
+  const ask = (/** @type {string[]} */ ...options) =>
+    demo.run("sql", sql, "--table", `nav_in_thousands=${nav}`, ...options);
+  await assert.rejects(ask(), /line 1: "Values in thousands" is not read.*--ignore-text "Values in thousands"/);
+  await assert.rejects(ask(...title), /line 5: the row "Group 3500000.50" is the sum of the others in value/);
+  await assert.rejects(ask(...title, "--total-row", "other=drop"), /names other, which no --table does/);
+  const told =
+    /nav_in_thousands has 2 rows, without lines 1, 5: fund text, mönth text, value numeric \(sum 3500000.50\)/;
+  assert.match((await ask(...title, "--total-row", "drop")).stdout, told);
+  const exported = await ask(
+    ...title,
+    "--total-row",
+    "keep",
+    "--total-row",
+    "nav_in_thousands=drop",
+    "--format",
+    "csv",
+  );
+  assert.match(exported.stdout, /^3500000.5/m);
+  assert.match(exported.stderr, told);
+  const kept = JSON.parse((await ask(...title, "--total-row", "keep", "--format", "json")).stdout);
+  assert.deepEqual(kept.tables[0].columns[2], { name: "value", type: "numeric", sum: "7000001.00" });
+  assert.equal(Number(kept.rows[0][0]), 7000001);
+  assert.match(JSON.stringify(await demo.api("log")), /ignore_text \\"Values in thousands\\", total_row \\"keep\\"/);
+
+  await user.visit("/sql");
+  await page.getByLabel("Your own tables").setInputFiles([nav]);
+  await page.getByLabel("Query").fill(sql);
+  await user.press("Run");
+  await user.sees("under “Text to ignore”");
+  await page.getByLabel("Text to ignore").fill("Values in thousands");
+  await user.press("Run");
+  await user.sees("under “Total rows”");
+  await page.getByLabel("Total rows").selectOption("drop");
+  await user.press("Run");
+  await user.sees("nav_in_thousands has 2 rows, without 2 lines of its file (1, 5).");
+  await user.sees("value numeric, sum 3500000.50");
+  await user.photograph("own-table-as-read");
+  await page.getByLabel("Total rows").selectOption("keep");
+  await user.press("Run to CSV");
+  await user.sees("value numeric, sum 7000001.00");
+  await page.getByLabel("Query").fill("select value from nav_in_thousands order by mönth desc limit 1");
+  await user.press("Run");
+  await user.sees("mönth::text");
+});
+
 test("a table of text alone loses no row, and numbers with units do not sort as text", async () => {
   const [bare, headed] = [file("bare.csv", "oak\nelm"), file("headed.csv", "Desk\noak\nelm")];
   const tables = ["--table", `bare=${bare}`, "--table", `headed=${headed}`, "--format", "json"];
@@ -109,7 +159,7 @@ test("a table of text alone loses no row, and numbers with units do not sort as 
     assert.deepEqual(JSON.parse((await demo.run("sql", sql, ...tables)).stdout).rows, [[2]]);
   }
   const fees = `fees=${file("fees.csv", "Fee\n9 USD\n10 USD")}`;
-  await assert.rejects(demo.run("sql", "select max(fee) from fees", "--table", fees), /"9 USD" is not a number/);
+  await assert.rejects(demo.run("sql", "select max(fee) from fees", "--table", fees), /such as "9 USD".*fee::text/);
 
   await user.visit("/sql");
   await page.getByLabel("Your own tables").setInputFiles([bare]);
