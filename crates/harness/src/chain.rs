@@ -14,6 +14,8 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Site {
     pub binary: PathBuf,
+    /// The program that serves Corvid. It is `binary`, unless another version of that is to index the same chain.
+    pub simulator: PathBuf,
     pub dir: PathBuf,
     pub family: Arc<Family>,
 }
@@ -21,7 +23,7 @@ pub struct Site {
 impl Site {
     pub fn new(binary: &Path, dir: &Path) -> Result<Self> {
         let found = binary.canonicalize().with_context(|| format!("no ledgerproof binary at {}", binary.display()))?;
-        Ok(Self { binary: found, dir: dir.canonicalize()?, family: Family::new()? })
+        Ok(Self { simulator: found.clone(), binary: found, dir: dir.canonicalize()?, family: Family::new()? })
     }
 
     /// Tests run side by side, so their processes behave as on two cores, unless the environment names another number.
@@ -33,7 +35,11 @@ impl Site {
 
     /// The product with these arguments, logging to `NAME.log`.
     pub fn process(&self, name: &str, arguments: &[&str]) -> Process {
-        let command = [self.binary.display().to_string()].into_iter().chain(arguments.iter().map(|&word| word.into()));
+        self.process_of(&self.binary, name, arguments)
+    }
+
+    fn process_of(&self, program: &Path, name: &str, arguments: &[&str]) -> Process {
+        let command = [program.display().to_string()].into_iter().chain(arguments.iter().map(|&word| word.into()));
         Process::new(&self.family, command.collect(), self.log(name))
     }
 
@@ -72,8 +78,6 @@ pub struct Chain {
     pub replicas: Vec<Replica>,
     /// Only a chain in Ethereum's format has one.
     pub signer: Option<Signer>,
-    /// See [`Funds::omits_items`].
-    pub omits_items: bool,
 }
 
 #[derive(Debug)]
@@ -110,19 +114,19 @@ impl Chain {
         let state_dir = site.dir.join("corvid");
         let shared =
             ["--profile", &profile.to_string_lossy(), "--dir", &state_dir.to_string_lossy()].map(str::to_owned);
-        let description = run(Command::new(&site.binary).args(["corvid", "describe"]).args(&shared))?;
+        let description = run(Command::new(&site.simulator).args(["corvid", "describe"]).args(&shared))?;
         let replica = |number: usize| {
             let (listen, endpoint) = (format!("{host}:{}", free_ports(1)), number.to_string());
             let mut arguments = vec!["corvid", "serve", "--listen", &listen, "--endpoint", &endpoint];
             arguments.extend(shared.iter().map(String::as_str));
-            let process = site.process(&format!("corvid{number}"), &arguments);
+            let process = site.process_of(&site.simulator, &format!("corvid{number}"), &arguments);
             Ok(Replica { rpc: Rpc::new(&format!("http://{listen}"))?, process })
         };
         let replicas = (0..replicas).map(replica).collect::<Result<Vec<_>>>()?;
         let (mut description, is_ethereum) =
             (serde_json::from_str(&description)?, corvid_sim::Profile::load(&profile)?.ethereum);
         let signer = is_ethereum.then(|| Signer::start(site, host, &replicas, &mut description)).transpose()?;
-        Ok(Self { description, profile, state_dir, replicas, signer, omits_items: false })
+        Ok(Self { description, profile, state_dir, replicas, signer })
     }
 
     /// The options that give `init` its endpoints.
@@ -155,9 +159,7 @@ impl Chain {
     }
 
     pub fn funds(&self) -> Result<Funds> {
-        let mut funds = Funds::read(&self.description.funds_csv)?;
-        funds.omits_items = self.omits_items;
-        Ok(funds)
+        Funds::read(&self.description.funds_csv)
     }
 
     /// Makes every replica hold back these events. Those that do not exist are ignored.

@@ -222,8 +222,7 @@ impl Cluster {
             clients: self.clients.clone(),
             sources,
             funds: chain.funds()?.names(),
-            wallets: Vec::new(),
-            transactions: Vec::new(),
+            sample: Default::default(),
             grid: None,
         })
     }

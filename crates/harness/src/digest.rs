@@ -48,8 +48,20 @@ impl Digest {
         self.sum = self.sum.wrapping_add(other.sum);
     }
 
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.rows) << 64 | u128::from(self.sum)).to_le_bytes()
+    }
+
     pub fn minus(self, earlier: Self) -> Self {
         Self { rows: self.rows - earlier.rows, sum: self.sum.wrapping_sub(earlier.sum) }
+    }
+}
+
+impl std::iter::Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        let mut sum = Self::default();
+        all.for_each(|one| sum.add(one));
+        sum
     }
 }
 

@@ -6,7 +6,7 @@
 use dashu_int::UBig;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::ops::{Add, Neg};
+use std::ops::{Add, Neg, Sub};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A prime, so that an amount which has wrapped around a power of two still differs.
@@ -23,6 +23,10 @@ impl Fingerprint {
         Self((u128::from(asset) * u128::from(amount % MODULUS) % u128::from(MODULUS)) as u64)
     }
 
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
     pub fn of_balance(token: &[u8], id: Option<&UBig>, balance: dashu_int::IBig) -> Self {
         match balance.into_parts() {
             (dashu_int::Sign::Positive, amount) => Self::of(token, id, &amount),
@@ -36,6 +40,14 @@ impl Add for Fingerprint {
 
     fn add(self, other: Self) -> Self {
         Self((self.0 + other.0) % MODULUS)
+    }
+}
+
+impl Sub for Fingerprint {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self + -other
     }
 }
 

@@ -9,6 +9,7 @@ pub mod client;
 pub mod cluster;
 mod digest;
 mod fingerprint;
+mod lists;
 pub mod load;
 pub mod minio;
 pub mod oracle;

@@ -1,7 +1,7 @@
 //! Analysts: an open-loop stream of questions, and a watcher that times each checkpoint's way into the answers.
 
 use crate::client::Client;
-use crate::oracle::{Grid, Oracle};
+use crate::oracle::{BUSIEST_WALLETS, Grid, Oracle};
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Recorder, now};
 use crate::rpc::Rpc;
@@ -35,6 +35,9 @@ const LISTED_BLOCKS: u64 = 8;
 /// How far past the settled tip a question may aim: beyond the head, which is at most 64 + 30 blocks above it.
 const OVERSHOOT_BLOCKS: u64 = 128;
 
+/// Enough that a popular wallet is seldom asked about twice at one block.
+const SAMPLED_BLOCKS: u64 = 1 << 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -42,10 +45,18 @@ pub enum Kind {
     Holdings,
     /// A fund's holdings at W.
     Latest,
-    /// The holdings of the next of the target's wallets, at the end of its grid.
+    /// The first page of a fund's holdings, at one of the target's blocks.
+    FirstHoldings,
+    /// The same for the next of the target's wallets.
     Wallet,
     /// The same for a wallet that is drawn as funds are, so that a few are asked for again and again.
     PopularWallet,
+    /// The same for one of the busiest.
+    BusyWallet,
+    /// The first page of the next wallet's statement, between two of the target's blocks.
+    Statement,
+    /// Its first movements between them.
+    Movements,
     /// The events of one of the target's transactions.
     Transaction,
     /// Every row of a few blocks' events, transfers or records.
@@ -92,20 +103,41 @@ pub struct Target {
     /// With none, lag is not measured.
     pub sources: Vec<Rpc>,
     pub funds: Vec<String>,
-    /// Of no fund.
-    pub wallets: Vec<String>,
-    pub transactions: Vec<String>,
+    pub sample: Sample,
     /// Keeps questions to the blocks that a prepared oracle knows.
     pub grid: Option<Grid>,
+}
+
+/// What a prepared oracle can judge besides funds.
+#[derive(Clone, Debug, Default)]
+pub struct Sample {
+    /// Of no fund, in random order.
+    pub wallets: Vec<String>,
+    pub busiest: Vec<String>,
+    pub transactions: Vec<String>,
+    /// In order. They lie as densely as the events do.
+    pub blocks: Vec<u64>,
+}
+
+impl Sample {
+    pub fn of(oracle: &Oracle) -> Self {
+        let mut wallets = oracle.sampled_wallets();
+        let busiest = wallets[wallets.len().saturating_sub(BUSIEST_WALLETS)..].to_vec();
+        wallets.shuffle(&mut rand::rng());
+        Self {
+            wallets,
+            busiest,
+            transactions: oracle.sampled_transactions(),
+            blocks: oracle.marks_by_events(SAMPLED_BLOCKS),
+        }
+    }
 }
 
 impl Target {
     /// All that a prepared oracle knows.
     pub fn of_oracle(clients: &[Client], oracle: &Oracle) -> Self {
-        let (funds, mut wallets) = (oracle.owners(), oracle.sampled_wallets());
-        wallets.shuffle(&mut rand::rng());
-        let (transactions, grid) = (oracle.sampled_transactions(), Some(oracle.grid()));
-        Self { clients: clients.to_vec(), sources: Vec::new(), funds, wallets, transactions, grid }
+        let (funds, sample, grid) = (oracle.owners(), Sample::of(oracle), Some(oracle.grid()));
+        Self { clients: clients.to_vec(), sources: Vec::new(), funds, sample, grid }
     }
 }
 
@@ -129,17 +161,17 @@ pub struct Load {
 impl Load {
     pub fn start(plan: &Plan, target: &Target, recorder: &Recorder) -> Result<Self> {
         ensure!(plan.rate > 0.0 && !target.clients.is_empty(), "a load needs a node and a rate above zero");
-        let samples = [
-            (Kind::Wallet, &target.wallets),
-            (Kind::PopularWallet, &target.wallets),
-            (Kind::Transaction, &target.transactions),
-        ];
-        for (kind, sample) in samples {
-            let is_asked = plan.mix.get(&kind).is_some_and(|weight| *weight > 0.0);
-            ensure!(
-                !is_asked || !sample.is_empty(),
-                "questions about wallets or transactions need an oracle that has some"
-            );
+        let Sample { wallets, transactions, blocks, .. } = &target.sample;
+        for (kind, _) in plan.mix.iter().filter(|(_, weight)| **weight > 0.0) {
+            let is_lacking = match kind {
+                Kind::Wallet | Kind::PopularWallet | Kind::BusyWallet | Kind::Statement | Kind::Movements => {
+                    wallets.is_empty()
+                }
+                Kind::Transaction => transactions.is_empty(),
+                Kind::FirstHoldings => blocks.is_empty(),
+                _ => false,
+            };
+            ensure!(!is_lacking, "questions of the kind {kind:?} need an oracle with a sample for them");
         }
         let clients = target.clients.iter().map(|client| client.with_timeout(ANSWER_TIMEOUT)).collect();
         let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default(), connections: plan.connections };
@@ -259,7 +291,7 @@ struct Picker {
     funds: (Vec<String>, WeightedIndex<f64>),
     wallets: std::iter::Cycle<std::vec::IntoIter<String>>,
     popular_wallets: Option<(Vec<String>, WeightedIndex<f64>)>,
-    transactions: Vec<String>,
+    sample: Sample,
     grid: Option<Grid>,
 }
 
@@ -272,33 +304,29 @@ impl Picker {
             Some((names, popularity.ok()?))
         };
         let funds = skewed(target.funds.clone()).context("a load needs funds")?;
-        let popular_wallets = plan.mix.get(&Kind::PopularWallet).and_then(|_| skewed(target.wallets.clone()));
+        let popular_wallets = plan.mix.get(&Kind::PopularWallet).and_then(|_| skewed(target.sample.wallets.clone()));
         let weights = WeightedIndex::new(plan.mix.values()).context("the mix needs a weight above zero")?;
-        let wallets = target.wallets.clone().into_iter().cycle();
-        let (kinds, transactions) = ((plan.mix.keys().copied().collect(), weights), target.transactions.clone());
-        Ok(Self { rng, kinds, funds, wallets, popular_wallets, transactions, grid: target.grid })
+        let wallets = target.sample.wallets.clone().into_iter().cycle();
+        let (kinds, sample) = ((plan.mix.keys().copied().collect(), weights), target.sample.clone());
+        Ok(Self { rng, kinds, funds, wallets, popular_wallets, sample, grid: target.grid })
     }
 
     fn pick(&mut self, seen: &Seen) -> Question {
         let (watermark, settled) = (seen.watermark.load(Relaxed), seen.settled.load(Relaxed));
         let query = |subject, at, provisional| Question::Query { subject, at, provisional };
-        let end = self.grid.map(|grid| grid.through);
-        let sampled =
-            |subject: Option<Subject>| subject.zip(end).map_or(Question::Watermark, |(it, end)| Question::at(it, end));
         match self.kinds.0[self.kinds.1.sample(&mut self.rng)] {
             Kind::Gaps => Question::Gaps,
             _ if watermark == 0 => Question::Watermark,
             Kind::Watermark => Question::Watermark,
             Kind::Records => Question::Records { through: seen.first_settled.load(Relaxed) },
             Kind::Holdings => Question::at(self.holdings(), self.block(watermark)),
-            Kind::Wallet => sampled(self.wallets.next().map(|wallet| Subject::Wallet { wallet })),
-            Kind::PopularWallet => {
-                let drawn = self.popular_wallets.as_ref().map(|(all, weights)| &all[weights.sample(&mut self.rng)]);
-                sampled(drawn.map(|wallet| Subject::Wallet { wallet: wallet.clone() }))
-            }
-            Kind::Transaction => {
-                sampled(self.transactions.choose(&mut self.rng).map(|hash| Subject::Transaction { hash: hash.clone() }))
-            }
+            kind @ (Kind::FirstHoldings
+            | Kind::Wallet
+            | Kind::PopularWallet
+            | Kind::BusyWallet
+            | Kind::Statement
+            | Kind::Movements
+            | Kind::Transaction) => self.sampled(kind).expect("the load has checked the sample"),
             Kind::Latest => query(self.holdings(), None, false),
             Kind::Rows => {
                 // Half go to the newest blocks, which have been through forks and are being compacted.
@@ -323,6 +351,29 @@ impl Picker {
                 Question::at(self.one_of([holdings, Subject::EventCount { from: watermark }]), block)
             }
         }
+    }
+
+    fn sampled(&mut self, kind: Kind) -> Option<Question> {
+        let (Sample { busiest, transactions, blocks, .. }, rng) = (&self.sample, &mut self.rng);
+        let (mut at, other) = (*blocks.choose(rng)?, *blocks.choose(rng)?);
+        let from = if at == other { 0 } else { at.min(other) + 1 };
+        if matches!(kind, Kind::Statement | Kind::Movements) {
+            at = at.max(other);
+        }
+        let mut popular = |(all, weights): &(Vec<String>, WeightedIndex<f64>)| all[weights.sample(rng)].clone();
+        let subject = match kind {
+            Kind::FirstHoldings => Subject::FirstHoldings { owner: popular(&self.funds) },
+            Kind::PopularWallet => Subject::Wallet { wallet: popular(self.popular_wallets.as_ref()?) },
+            Kind::BusyWallet => Subject::Wallet { wallet: busiest.choose(rng)?.clone() },
+            Kind::Statement => Subject::Statement { wallet: self.wallets.next()?, from },
+            Kind::Movements => Subject::Movements { wallet: self.wallets.next()?, from },
+            Kind::Transaction => {
+                at = self.grid?.through;
+                Subject::Transaction { hash: transactions.choose(rng)?.clone() }
+            }
+            _ => Subject::Wallet { wallet: self.wallets.next()? },
+        };
+        Some(Question::at(subject, at))
     }
 
     fn one_of<const N: usize>(&mut self, subjects: [Subject; N]) -> Subject {

@@ -2,14 +2,16 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
-use corvid_sim::{Profile, Simulator};
+use corvid_sim::Simulator;
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{ageing, backfill, cold, gap, mixed, new_fund, onboarding, overload, queries, wallets};
+use harness::bench::{
+    SAMPLED_WALLETS, ageing, backfill, cold, gap, mixed, new_fund, onboarding, overload, queries, wallets,
+};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
-use harness::load::{Load, Plan, Target};
+use harness::load::{Load, Plan, Sample, Target};
 use harness::oracle::{Detail, Funds, Grid};
 use harness::record::{self, Recorder};
 use harness::rpc::Rpc;
@@ -65,9 +67,6 @@ enum Command {
         options: onboarding::Options,
         #[command(flatten)]
         place: Place,
-        /// The funds file, for the cluster at --url.
-        #[arg(long, requires = "oracle")]
-        funds: Option<PathBuf>,
     },
     /// Counts the requests to a distant bucket, and times a restore from it and questions about cold files.
     Cold {
@@ -123,7 +122,7 @@ enum Command {
 
 #[derive(Args)]
 struct Local {
-    /// The product [default: the ledgerproof beside this program].
+    /// The product [default: the ledgerproof beside this program, which serves a benchmark's chain in either case].
     #[arg(long)]
     binary: Option<PathBuf>,
     /// Where scratch folders go.
@@ -222,6 +221,9 @@ struct OracleCommand {
     /// About how many blocks, evenly spread, to keep the answers at. The last of history is always one.
     #[arg(long, default_value_t = 64)]
     marks: u64,
+    /// The most wallets of no fund to follow.
+    #[arg(long, default_value_t = SAMPLED_WALLETS)]
+    wallets: usize,
     #[arg(long, default_value = "full")]
     detail: Detail,
     #[arg(long)]
@@ -243,43 +245,35 @@ async fn execute(command: Command) -> Result<()> {
     match command {
         Command::Backfill { options, place } => match &place.oracle {
             Some(oracle) => backfill::run_against(&place.remote.clients()?, &place.remote.oracle(oracle)?).await,
-            None => backfill::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+            None => backfill::run(&options, &place.local.site(&place.scratch()?)?).await,
         },
         Command::Queries { options, place } => match &place.oracle {
             Some(oracle) => {
                 queries::run_against(&options, &place.remote.clients()?, &place.remote.oracle(oracle)?).await
             }
-            None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+            None => queries::run(&options, &place.local.site(&place.scratch()?)?).await,
         },
-        Command::Overload { options, local } => {
-            overload::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
-        }
+        Command::Overload { options, local } => overload::run(&options, &local.site(&local.scratch("bench")?)?).await,
         Command::Wallets { options, place } => match &place.oracle {
             Some(oracle) => {
                 wallets::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?).await
             }
-            None => wallets::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+            None => wallets::run(&options, &place.local.site(&place.scratch()?)?).await,
         },
         Command::Mixed { options, place } => match &place.oracle {
             Some(oracle) => {
                 mixed::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?).await
             }
-            None => mixed::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+            None => mixed::run(&options, &place.local.site(&place.scratch()?)?).await,
         },
-        Command::Onboarding { options, place, funds } => match &place.oracle {
+        Command::Onboarding { options, place } => match &place.oracle {
             Some(oracle) => {
-                let funds = funds.context("--oracle needs --funds")?;
-                onboarding::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?, &funds)
-                    .await
+                onboarding::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?).await
             }
-            None => onboarding::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+            None => onboarding::run(&options, &place.local.site(&place.scratch()?)?).await,
         },
-        Command::Cold { options, local } => {
-            cold::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
-        }
-        Command::Ageing { options, local } => {
-            ageing::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
-        }
+        Command::Cold { options, local } => cold::run(&options, &local.site(&local.scratch("bench")?)?).await,
+        Command::Ageing { options, local } => ageing::run(&options, &local.site(&local.scratch("bench")?)?).await,
         Command::NewFund { remote, oracle, funds, copy } => {
             new_fund::run(&remote.clients()?, &remote.oracle(&oracle)?, &funds, &copy).await
         }
@@ -296,12 +290,12 @@ async fn execute(command: Command) -> Result<()> {
             print!("{report}");
             Ok(())
         }
-        Command::Oracle(OracleCommand { profile, dir, marks, detail, out }) => {
-            let profile = Profile::load(profile)?;
-            ensure!(detail == Detail::Full || !profile.ethereum, "a chain in Ethereum's format needs a full oracle");
-            let (funds, simulator) = (Funds::read(&dir.join("funds.csv"))?, Simulator::open(profile, &dir)?);
+        Command::Oracle(OracleCommand { profile, dir, marks, wallets, detail, out }) => {
+            let (funds, simulator) = (Funds::read(&dir.join("funds.csv"))?, Simulator::load(profile, &dir)?);
+            let is_ethereum = simulator.profile().ethereum;
+            ensure!(detail == Detail::Full || !is_ethereum, "a chain in Ethereum's format needs a full oracle");
             let grid = Grid::spread(simulator.history_blocks(), marks);
-            Oracle::from_generator(&simulator, funds, grid, detail).save(&out)
+            Oracle::from_generator(&simulator, funds, grid, detail, wallets).save(&out)
         }
     }
 }
@@ -310,9 +304,17 @@ fn sources(urls: &[String]) -> Result<Vec<Rpc>> {
     urls.iter().map(|url| Rpc::new(url)).collect()
 }
 
+fn own_ledgerproof() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("ledgerproof"))
+}
+
 impl Local {
     fn binary(&self) -> Result<PathBuf> {
-        Ok(self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerproof")))
+        self.binary.clone().map_or_else(own_ledgerproof, Ok)
+    }
+
+    fn site(&self, scratch: &tempfile::TempDir) -> Result<Site> {
+        Ok(Site { simulator: own_ledgerproof()?, ..Site::new(&self.binary()?, scratch.path())? })
     }
 
     fn scratch(&self, name: &str) -> Result<tempfile::TempDir> {
@@ -404,8 +406,7 @@ impl LoadCommand {
             clients: self.remote.clients()?,
             sources: sources(&self.source)?,
             funds: Funds::read(&self.funds)?.names(),
-            wallets: oracle.iter().flat_map(Oracle::sampled_wallets).collect(),
-            transactions: oracle.iter().flat_map(Oracle::sampled_transactions).collect(),
+            sample: oracle.as_ref().map(Sample::of).unwrap_or_default(),
             grid: oracle.map(|oracle| oracle.grid()),
         };
         let load = Load::start(&plan, &target, &Recorder::to_file(&self.out)?)?;

@@ -2,15 +2,13 @@
 
 use crate::client::{Client, Unread};
 use crate::digest::{Digest, Row};
-use crate::fingerprint::Fingerprint;
+use crate::lists::{self, PAGE_ROWS};
 use crate::oracle::LAST_TRANSFERS;
 use crate::rpc::Position;
 use anyhow::{Context, Result, bail, ensure};
-use dashu_int::{IBig, UBig};
-use parking_lot::Mutex;
+use dashu_int::UBig;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::{collections::HashMap, sync::LazyLock};
 
 /// What a bounded query is about. `from` is its first block, and its bound is the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,9 +18,23 @@ pub enum Subject {
     Holdings {
         owner: String,
     },
-    /// The holdings of any address.
+    /// The first page of those.
+    FirstHoldings {
+        owner: String,
+    },
+    /// The first page of any address's holdings.
     Wallet {
         wallet: String,
+    },
+    /// The first page of its statement.
+    Statement {
+        wallet: String,
+        from: u64,
+    },
+    /// Its first movements.
+    Movements {
+        wallet: String,
+        from: u64,
     },
     /// The newest rows of `transfers` that an address sent or received.
     LastTransfers {
@@ -136,35 +148,16 @@ impl Question {
                 let sql = format!("SELECT count(*) FROM blocks WHERE block <= {through}");
                 client.post_unread("/v1/sql", &json!({"sql": sql, "provisional": true})).await
             }
-            Self::Query {
-                subject: subject @ (Subject::Holdings { owner } | Subject::Wallet { wallet: owner }),
-                at,
-                provisional,
-            } => {
-                let mut query =
-                    vec![(if matches!(subject, Subject::Wallet { .. }) { "wallet" } else { "fund" }, owner.clone())];
-                query.extend(at.map(|at| ("at", at.to_string())));
-                query.extend(provisional.then(|| ("provisional", "true".into())));
-                let omits_items = client.omits_items && matches!(subject, Subject::Holdings { .. });
-                query.extend(omits_items.then(|| ("items", "false".into())));
-                client.get_unread("/v1/holdings", &query).await
-            }
-            Self::Query { subject, at, provisional } => {
-                let mut request = json!({"sql": subject.sql(), "provisional": provisional});
-                if let Some(at) = at {
-                    request["at"] = json!(at);
-                }
-                client.post_unread("/v1/sql", &request).await
-            }
+            Self::Query { subject, at, provisional } => subject.send(client, *at, *provisional).await,
         }
     }
 
     pub fn outcome(&self, reply: Result<Unread>) -> Outcome {
-        if let Self::Query { subject: Subject::Holdings { .. } | Subject::Wallet { .. }, .. } = self
+        if let Self::Query { subject, .. } = self
             && let Ok(Unread { status: 200, bytes }) = &reply
+            && let Some(answer) = subject.read_list(bytes)
         {
-            return recall_or_read_holdings(bytes)
-                .map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);
+            return answer.map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);
         }
         match reply.map(Unread::read) {
             Err(error) => Outcome::Unanswered(error.root_cause().to_string()),
@@ -206,6 +199,50 @@ impl Question {
 }
 
 impl Subject {
+    async fn send(&self, client: &Client, at: Option<u64>, provisional: bool) -> Result<Unread> {
+        let query = |kind, name: &str, from: u64| {
+            let bound = [("after", from.checked_sub(1)), ("at", at)].into_iter();
+            let bound = bound.filter_map(|(name, block)| Some((name, block?.to_string())));
+            let provisional = provisional.then(|| ("provisional", "true".into()));
+            Vec::from_iter(bound.chain(provisional).chain([(kind, name.into())]))
+        };
+        let first_page = |query| [query, vec![("limit", PAGE_ROWS.to_string())]].concat();
+        match self {
+            Self::Holdings { owner } => {
+                let mut query = query("fund", owner, 0);
+                query.extend(client.omits_items.then(|| ("items", "false".into())));
+                client.get_unread("/v1/holdings", &query).await
+            }
+            Self::FirstHoldings { owner } => {
+                client.get_unread("/v1/holdings", &first_page(query("fund", owner, 0))).await
+            }
+            Self::Wallet { wallet } => client.get_unread("/v1/holdings", &first_page(query("wallet", wallet, 0))).await,
+            Self::Statement { wallet, from } => {
+                client.get_unread("/v1/statement", &first_page(query("wallet", wallet, *from))).await
+            }
+            Self::Movements { wallet, from } => lists::fetch_movements(client, query("wallet", wallet, *from)).await,
+            _ => {
+                let mut request = json!({"sql": self.sql(), "provisional": provisional});
+                if let Some(at) = at {
+                    request["at"] = json!(at);
+                }
+                client.post_unread("/v1/sql", &request).await
+            }
+        }
+    }
+
+    /// `None` if it is asked in SQL.
+    fn read_list(&self, body: &[u8]) -> Option<Result<Answer>> {
+        Some(match self {
+            Self::Holdings { .. } | Self::FirstHoldings { .. } | Self::Wallet { .. } => {
+                lists::recall_or_read_holdings(body)
+            }
+            Self::Statement { .. } => lists::read_statement(body),
+            Self::Movements { .. } => lists::read_movements(body),
+            _ => return None,
+        })
+    }
+
     fn sql(&self) -> String {
         const POSITION: &str = "block, tx_index, event_index, tx_hash";
         let events = format!("SELECT {POSITION}, contract, topic0, topic1, topic2, topic3, data FROM events");
@@ -221,7 +258,7 @@ impl Subject {
                 let newest = format!("ORDER BY block DESC, tx_index DESC, event_index DESC LIMIT {LAST_TRANSFERS}");
                 return format!("{transfers} WHERE sender = '{wallet}' OR recipient = '{wallet}' {newest}");
             }
-            Self::Holdings { .. } | Self::Wallet { .. } => unreachable!("holdings have their own call"),
+            _ => unreachable!("lists have their own calls"),
         };
         format!("{select} WHERE block >= {from}")
     }
@@ -229,63 +266,12 @@ impl Subject {
     fn summarise(&self, body: &Value) -> Result<String> {
         let first = &body["rows"][0];
         Ok(match self {
-            Self::Holdings { .. } | Self::Wallet { .. } => unreachable!("holdings have their own reader"),
-            Self::Events { .. }
-            | Self::Transfers { .. }
-            | Self::Blocks { .. }
-            | Self::LastTransfers { .. }
-            | Self::Transaction { .. } => digest_rows(list(body, "rows")?)?.to_string(),
             Self::EventCount { .. } => decimal(&first[0])?,
             Self::TransferSum { .. } if first[1].is_null() => describe_sum(decimal(&first[0])?, 0),
             Self::TransferSum { .. } => describe_sum(decimal(&first[0])?, text(&first[1])?),
+            _ => digest_rows(list(body, "rows")?)?.to_string(),
         })
     }
-}
-
-/// A giant's reply is read once for all that have the same bytes. Reading ten a second would take every core of the client.
-fn recall_or_read_holdings(body: &[u8]) -> Result<Answer> {
-    const LARGE_BYTES: usize = 1 << 20;
-    static READ: LazyLock<Mutex<HashMap<blake3::Hash, Answer>>> = LazyLock::new(Mutex::default);
-    if body.len() < LARGE_BYTES {
-        return read_holdings(body);
-    }
-    let hash = blake3::hash(body);
-    let known = READ.lock().get(&hash).cloned();
-    known.map_or_else(|| read_holdings(body).inspect(|answer| _ = READ.lock().insert(hash, answer.clone())), Ok)
-}
-
-/// It builds no tree of values, which for a million rows would take a second and a gigabyte.
-fn read_holdings(body: &[u8]) -> Result<Answer> {
-    #[derive(Deserialize)]
-    struct Body<'a> {
-        certified: bool,
-        block: u64,
-        block_hash: String,
-        #[serde(borrow)]
-        holdings: Vec<Holding<'a>>,
-    }
-    #[derive(Deserialize)]
-    struct Holding<'a> {
-        token: &'a str,
-        token_id: Option<&'a str>,
-        amount: &'a str,
-    }
-    let Body { certified, block, block_hash, holdings } = serde_json::from_slice(body)?;
-    // A fingerprint would not show these.
-    let assets = foldhash::HashSet::from_iter(holdings.iter().map(|row| (row.token, row.token_id)));
-    ensure!(assets.len() == holdings.len(), "an asset is listed twice");
-    ensure!(holdings.iter().all(|row| row.amount != "0"), "a balance of zero is listed");
-    let of_row = |row: &Holding<'_>| {
-        let id = row.token_id.map(|id| anyhow::Ok(UBig::try_from(integer(id)?)?)).transpose()?;
-        Ok(Fingerprint::of_balance(&hex(row.token)?, id.as_ref(), integer(row.amount)?))
-    };
-    let summary = holdings.iter().map(of_row).sum::<Result<Fingerprint>>()?.to_string();
-    Ok(Answer { certified, block, block_hash, summary })
-}
-
-fn integer(text: &str) -> Result<IBig> {
-    let is_shortest = |number: &IBig| number.to_string() == text;
-    text.parse().ok().filter(is_shortest).with_context(|| format!("{text} is not a whole number"))
 }
 
 pub(crate) fn describe_sum(count: impl std::fmt::Display, sum: impl std::fmt::Display) -> String {
@@ -315,7 +301,7 @@ fn text(cell: &Value) -> Result<&str> {
     cell.as_str().with_context(|| format!("{cell} is not a string"))
 }
 
-fn hex(text: &str) -> Result<Vec<u8>> {
+pub(crate) fn hex(text: &str) -> Result<Vec<u8>> {
     ensure!(text.starts_with("0x") && !text.bytes().any(|byte| byte.is_ascii_uppercase()), "{text} is not 0x hex");
     Ok(const_hex::decode(text)?)
 }

@@ -49,9 +49,9 @@ struct Run<'a> {
 }
 
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
-    let (chain, cluster) = options.setup.prepare(site)?;
+    let (chain, cluster) = options.setup.prepare(site, super::PLAIN)?;
     cluster.configure(&options.segment_blocks.map(|most| format!("segment_blocks = {most}")).unwrap_or_default())?;
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 16)?;
+    let oracle = history_oracle(&chain, 16, super::SAMPLED_WALLETS)?;
     chain.start().await?;
     cluster.start()?;
     let run = Run { options, chain, cluster, oracle };

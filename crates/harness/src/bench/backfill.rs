@@ -9,7 +9,7 @@ use crate::process::Usage;
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Recorder, now};
 use crate::wait::{PATIENCE, POLL_INTERVAL, require, within};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::collections::VecDeque;
@@ -35,6 +35,12 @@ const PAUSE_AT_PROGRESS: f64 = 0.2;
 const TIP_BYTES: u64 = 1 << 20;
 const TIP_BYTES_PER_EVENT: u64 = 150;
 
+/// A cluster that starts no job for so long owes none.
+const QUIET: Duration = Duration::from_secs(1);
+
+/// The leases that a cluster may hold although it owes nothing.
+const STANDING_TASKS: [&str; 3] = ["tip", "archive", "copy"];
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -45,8 +51,8 @@ pub struct Options {
 }
 
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
-    let (chain, cluster) = options.setup.prepare(site)?;
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
+    let (chain, cluster) = options.setup.prepare(site, super::PLAIN)?;
+    let oracle = history_oracle(&chain, 1, 0)?;
     let block = chain.history_end();
     let events = oracle.events(block).context("the oracle knows the end of history")? as f64;
     chain.start().await?;
@@ -55,37 +61,37 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     cluster.start()?;
     let timed = async {
         let marks = cluster.watching(finish(&cluster.clients, &oracle, started)).await?;
-        let rolled_up = || async {
-            let status = cluster.status().await?;
-            ensure!(status.index_backlog == 0, "the backlog is {}", status.index_backlog);
-            let of_tip = TIP_BYTES + TIP_BYTES_PER_EVENT * status.stored_events.saturating_sub(events as u64);
-            ensure!(status.bytes_to_upload() <= of_tip, "the archive lacks {} bytes", status.bytes_to_upload());
-            Ok(status)
+        let signer = chain.signer.iter().map(|signer| &signer.process);
+        let processes = Vec::from_iter(cluster.nodes.iter().map(|node| &node.process).chain(signer));
+        let measure = || {
+            Ok((started.elapsed().as_secs_f64(), processes.iter().map(|it| it.usage()).collect::<Result<Vec<_>>>()?))
         };
-        let status = within(BACKFILL_LIMIT, "the rollups and uploads still owed", rolled_up).await?;
-        let signer = chain.signer.iter().map(|signer| signer.process.usage());
-        let usage = cluster.nodes.iter().map(|node| node.process.usage()).chain(signer).collect::<Result<Vec<_>>>()?;
-        Ok((marks, started.elapsed().as_secs_f64(), status, usage))
+        let (status, (seconds, usage)) = until_nothing_is_owed(&cluster.clients, events as u64, measure).await?;
+        Ok((marks, seconds, status, usage))
     };
     let paused = if options.pause { options.setup.worker_nodes.div_ceil(10) } else { 0 };
     let pausing = pause_workers(&cluster, options.setup.nodes, paused, events * PAUSE_AT_PROGRESS);
-    let ((finish, rolled_up, status, usage), ()) = tokio::try_join!(timed, pausing)?;
+    let ((finish, seconds, status, usage), ()) = tokio::try_join!(timed, pausing)?;
 
     check_totals(&cluster.clients[0], &oracle).await?;
     println!("{events} events in {} blocks, {} processes; every answer is right", block + 1, usage.len());
-    println!("{finish}, rolled up after {rolled_up:.2} s");
+    println!("{finish}, nothing owed after {seconds:.2} s");
     if paused > 0 {
         println!("{paused} workers were paused; {} commits were fenced", cluster.status().await?.fenced_commits);
     }
     print_room(&site.dir.join("cluster"), &status);
-    print_costs(events, finish.seconds(), &status, &usage);
+    print_costs(events, seconds, std::thread::available_parallelism()?.get(), &status, &usage);
     Ok(())
 }
 
 /// Waits for a running cluster to finish the oracle's history, and checks it.
 pub async fn run_against(clients: &[Client], oracle: &Oracle) -> Result<()> {
     println!("the clock starts at Unix time {:.2}", now());
-    println!("{}", finish(clients, oracle, Instant::now()).await?);
+    let started = Instant::now();
+    println!("{}", finish(clients, oracle, started).await?);
+    let events = oracle.events(oracle.grid().through).context("the oracle knows the end of history")?;
+    let (_, seconds) = until_nothing_is_owed(clients, events, || Ok(started.elapsed().as_secs_f64())).await?;
+    println!("nothing owed after {seconds:.2} s: {:.0} events per second", events as f64 / seconds);
     let nodes = Roaming::new(clients)?;
     let working = || nodes.ask(async |client| client.watermark().await.map(|_| client));
     check_totals(within(PATIENCE, "a node that answers", working).await?, oracle).await?;
@@ -93,17 +99,40 @@ pub async fn run_against(clients: &[Client], oracle: &Oracle) -> Result<()> {
     Ok(())
 }
 
+/// Waits until the cluster has had no work left on history's `events` for [`QUIET`], and gives what `measure` found when
+/// that began. A backlog of 0 is not enough, since it leaves out small merges, and those that another one makes due.
+async fn until_nothing_is_owed<T>(
+    clients: &[Client],
+    events: u64,
+    measure: impl Fn() -> Result<T>,
+) -> Result<(Status, T)> {
+    let nodes = Roaming::new(clients)?;
+    let idle = || async {
+        let status = nodes.ask(Client::status).await?;
+        ensure!(status.index_backlog == 0, "the backlog is {}", status.index_backlog);
+        ensure!(status.under_replicated == 0, "{} files lack copies", status.under_replicated);
+        let of_tip = TIP_BYTES + TIP_BYTES_PER_EVENT * status.stored_events.saturating_sub(events);
+        ensure!(status.bytes_to_upload() <= of_tip, "the archive lacks {} bytes", status.bytes_to_upload());
+        let work = status.leases.iter().find(|lease| !STANDING_TASKS.contains(&lease.task.as_str()));
+        work.map_or(Ok(()), |lease| Err(anyhow!("{} has the task {}", lease.holder, lease.task)))?;
+        Ok(status)
+    };
+    let quiet = || async {
+        let (status, measured, began) = (idle().await?, measure()?, Instant::now());
+        while began.elapsed() < QUIET {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            idle().await?;
+        }
+        Ok((status, measured))
+    };
+    within(BACKFILL_LIMIT, "the work that is still owed", quiet).await
+}
+
 /// Seconds from the start.
 struct Finish {
     certified: f64,
     copied: f64,
     answered: f64,
-}
-
-impl Finish {
-    fn seconds(&self) -> f64 {
-        self.copied.max(self.answered)
-    }
 }
 
 impl std::fmt::Display for Finish {
@@ -247,12 +276,13 @@ fn bytes_under(path: &Path) -> u64 {
     }
 }
 
-fn print_costs(events: f64, seconds: f64, status: &Status, usage: &[Usage]) {
+fn print_costs(events: f64, seconds: f64, cores: usize, status: &Status, usage: &[Usage]) {
     let cpu: f64 = usage.iter().map(|usage| usage.cpu_seconds).sum();
     let peaks = || usage.iter().map(|usage| usage.peak_memory_bytes >> 20);
     println!("CPU of all nodes: {cpu:.1} s");
     println!("peak memory: {} MiB on one node, {} MiB in all", peaks().max().unwrap_or(0), peaks().sum::<u64>());
     println!("bytes per event per copy: {:.1}", status.stored_bytes as f64 / status.stored_events as f64);
     println!("events per second: {:.0}", events / seconds);
+    println!("events per second and held core, of {cores}: {:.0}", events / seconds / cores as f64);
     println!("certified events per CPU-second: {:.0}", events / cpu);
 }

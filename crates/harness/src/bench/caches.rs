@@ -1,12 +1,31 @@
 //! Puts the stores' files into the page cache, or out of it.
 
 use crate::cluster::Cluster;
-use std::{fs, io, path::Path};
+use anyhow::Result;
+use std::{fs, io, path::Path, time::Duration};
+
+/// Short enough that few questions find what another has read.
+const BETWEEN_EVICTIONS: Duration = Duration::from_millis(250);
+
+/// Keeps the stores' files out of the page cache while `work` runs.
+pub async fn from_disk<T>(cluster: &Cluster, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let stores = Vec::from_iter(cluster.nodes.iter().map(|node| node.dir.join("store")));
+    let evicting = async {
+        loop {
+            let stores = stores.clone();
+            let evict = move || stores.iter().try_for_each(|store| Cached::Nothing.arrange_under(store));
+            tokio::task::spawn_blocking(evict).await??;
+            tokio::time::sleep(BETWEEN_EVICTIONS).await;
+        }
+    };
+    tokio::select! {
+        failed = evicting => failed,
+        outcome = work => outcome,
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Cached {
-    /// Backfill writes past the cache, and each question then adds its own pages.
-    AsLeft,
     /// As in a history that is far larger than memory.
     Nothing,
     Everything,
@@ -15,7 +34,6 @@ pub enum Cached {
 impl Cached {
     pub fn name(self) -> &'static str {
         match self {
-            Self::AsLeft => "the first questions",
             Self::Nothing => "from disk",
             Self::Everything => "from memory",
         }
@@ -27,7 +45,6 @@ impl Cached {
 
     fn arrange_under(self, path: &Path) -> io::Result<()> {
         let outcome = match self {
-            Self::AsLeft => Ok(()),
             _ if path.is_dir() => fs::read_dir(path)?.try_for_each(|entry| self.arrange_under(&entry?.path())),
             Self::Everything => fs::File::open(path).and_then(|mut it| io::copy(&mut it, &mut io::sink())).map(drop),
             Self::Nothing => fs::File::open(path).and_then(evict),

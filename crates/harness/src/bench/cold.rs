@@ -42,7 +42,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let minio = Minio::start(&site.family, &site.dir).await?;
     let proxy = Proxy::start(minio.address).await?;
     proxy.set_distance(Duration::from_millis(options.distance_ms));
-    let chain = setup.chain(site)?;
+    let chain = setup.chain(site, super::PLAIN)?;
     let spec = NodeSpec::on_loopback(&setup.workers.map(|workers| format!("workers={workers}")).unwrap_or_default());
     let mut cluster = Cluster::init_with(site, &chain, &vec![spec; setup.nodes], |init| proxy.name_in(init))?;
     cluster.nodes.iter_mut().for_each(|node| node.process.wrap(minio::wrapper(proxy.address)));

@@ -1,13 +1,13 @@
 //! The load that a large cluster is built for: many analysts, who ask about funds, other wallets and transactions.
 
 use super::faults::{Bench, Fault, Victim};
-use super::{Setup, breakdown, measure, wallets};
+use super::{Setup, breakdown, caches::from_disk, measure, wallets};
 use crate::chain::Site;
 use crate::check::{Latency, Timing};
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::Oracle;
+use crate::oracle::{Detail, Oracle};
 use crate::question::{Question, Subject};
 use crate::record::{Exchange, exchanges, now};
 use crate::rpc::Rpc;
@@ -16,8 +16,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 
 /// Each kind's share of the questions. Half are about wallets in no fund.
-const MIX: [(Kind, f64); 4] =
-    [(Kind::Holdings, 0.4), (Kind::Wallet, 0.35), (Kind::PopularWallet, 0.15), (Kind::Transaction, 0.1)];
+const MIX: [(Kind, f64); 7] = [
+    (Kind::FirstHoldings, 0.4),
+    (Kind::Wallet, 0.24),
+    (Kind::PopularWallet, 0.15),
+    (Kind::BusyWallet, 0.01),
+    (Kind::Statement, 0.05),
+    (Kind::Movements, 0.05),
+    (Kind::Transaction, 0.1),
+];
 
 const USERS_ADDED_AT_ONCE: usize = 32;
 
@@ -53,9 +60,15 @@ pub struct Options {
 }
 
 impl Options {
-    fn plan(&self) -> Plan {
+    /// A brief oracle can judge only a fund's whole holdings.
+    fn plan(&self, oracle: &Oracle) -> Plan {
         let mix = MIX.map(|(kind, share)| (kind, share * self.rate)).into_iter().chain([(Kind::Scan, self.scans)]);
-        let mix = BTreeMap::from_iter(mix.filter(|(kind, _)| !self.without.contains(kind)));
+        let mut mix = BTreeMap::from_iter(mix.filter(|(kind, _)| !self.without.contains(kind)));
+        if oracle.detail() == Detail::Brief
+            && let Some(rate) = mix.remove(&Kind::FirstHoldings)
+        {
+            mix.insert(Kind::Holdings, rate);
+        }
         Plan { rate: mix.values().sum(), mix, seed: rand::random(), ..Plan::default() }
     }
 }
@@ -63,7 +76,7 @@ impl Options {
 /// The load begins as soon as the history is indexed.
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let (_chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
-    run_on(options, &cluster.clients, Some(&cluster), &oracle).await?;
+    from_disk(&cluster, run_on(options, &cluster.clients, Some(&cluster), &oracle)).await?;
     if options.faults.is_empty() {
         return Ok(());
     }
@@ -78,7 +91,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     };
     for &fault in &options.faults {
         for &victim in &options.victims {
-            bench.run(&options.plan(), fault, victim).await?;
+            from_disk(&cluster, bench.run(&options.plan(&oracle), fault, victim)).await?;
         }
     }
     Ok(())
@@ -94,17 +107,18 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     println!(
         "{} analysts ask {:.0} questions a second from {started:.3}, in Unix time",
         options.users,
-        options.plan().rate
+        options.plan(oracle).rate
     );
     let mut after = None;
     // A node that was killed meanwhile has no CPU time to read, and the latencies still count.
     let ended = async { super::sleep(options.seconds).await.map(|()| after = wallets::cost(cluster).ok().flatten()) };
-    let entries = measure(&options.plan(), &target, oracle, ended).await?;
+    let entries = measure(&options.plan(oracle), &target, oracle, ended).await?;
     for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
         println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
         breakdown::unanswered(group.into_iter());
     }
     let questions = Vec::from_iter(exchanges(&entries).filter(|it| is_timed(it)));
+    println!("  {:>13}: {}", "all but scans", Latency::of(questions.iter().copied()));
     breakdown::by_size(&questions, oracle);
     breakdown::worst_second(&questions, started);
     if options.timeline {
@@ -128,8 +142,10 @@ fn kind(exchange: &Exchange) -> Option<&'static str> {
     Some(match subject {
         // It only times lag.
         Subject::EventCount { from } if Some(*from) == *at => return None,
-        Subject::Holdings { .. } => "funds",
+        Subject::Holdings { .. } | Subject::FirstHoldings { .. } => "funds",
         Subject::Wallet { .. } => "other wallets",
+        Subject::Statement { .. } => "statements",
+        Subject::Movements { .. } => "movements",
         Subject::Transaction { .. } => "transactions",
         _ => "scans",
     })

@@ -19,13 +19,13 @@ use crate::chain::{Chain, Site};
 use crate::check::check;
 use crate::cluster::{Cluster, NodeSpec};
 use crate::load::{Load, Plan, Target};
-use crate::oracle::{Detail, Funds, Grid, Oracle};
+use crate::oracle::{Detail, Grid, Oracle};
 use crate::record::{Entry, Recorder};
 use crate::wait::{PATIENCE, require, within};
 use anyhow::{Context, Result};
-use corvid_sim::{Profile, Simulator};
+use corvid_sim::Simulator;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// How long a backfill may take before it counts as stuck.
@@ -34,10 +34,18 @@ const BACKFILL_LIMIT: Duration = Duration::from_secs(3600);
 /// The full chain's average, which `--events` keeps to.
 const EVENTS_PER_BLOCK: u64 = 244;
 
+/// The default chain of the benchmarks that time questions, and that of the others.
+const DENSE: &str = include_str!("../../../../benchmarks/profiles/dense.toml");
+const PLAIN: &str = "item_flows = true";
+
+/// An oracle follows so many wallets of no fund. That is enough for a fund of 40,000.
+pub const SAMPLED_WALLETS: usize = 50_000;
+
 /// The chain and the cluster that a benchmark runs on.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Setup {
-    /// A Corvid profile's name or file. With --seed or --events it must be a file.
+    /// A Corvid profile's name or file. With --seed or --events it must be a file [default for `wallets`, `mixed`,
+    /// `queries` and `onboarding`: benchmarks/profiles/dense.toml].
     #[arg(long)]
     profile: Option<PathBuf>,
     /// Replaces the profile's seed.
@@ -61,17 +69,14 @@ pub struct Setup {
     /// Corvid replicas.
     #[arg(long, default_value_t = 1)]
     sources: usize,
-    /// Expects no ERC-721 or ERC-1155 items in holdings, for a --binary of 0.4.0 or earlier.
-    #[arg(long)]
-    without_items: bool,
 }
 
 impl Setup {
-    fn profile(&self, site: &Site) -> Result<PathBuf> {
-        let mut profile = match &self.profile {
+    fn profile(&self, site: &Site, default: &str) -> Result<PathBuf> {
+        let mut profile: toml::Table = match &self.profile {
             Some(profile) if self.seed.is_none() && self.events.is_none() => return Ok(profile.clone()),
             Some(file) => std::fs::read_to_string(file).context("--profile is not a readable file")?.parse()?,
-            None => toml::Table::new(),
+            None => default.parse()?,
         };
         if let Some(seed) = self.seed {
             profile.insert("seed".into(), seed.into());
@@ -83,14 +88,13 @@ impl Setup {
         site.write("profile.toml", &profile.to_string())
     }
 
-    fn chain(&self, site: &Site) -> Result<Chain> {
-        let chain = Chain::prepare(site, self.profile(site)?, "127.0.0.1", self.sources)?;
-        Ok(Chain { omits_items: self.without_items, ..chain })
+    fn chain(&self, site: &Site, default_profile: &str) -> Result<Chain> {
+        Chain::prepare(site, self.profile(site, default_profile)?, "127.0.0.1", self.sources)
     }
 
     /// A chain and a cluster, neither of them started.
-    fn prepare(&self, site: &Site) -> Result<(Chain, Cluster)> {
-        let chain = self.chain(site)?;
+    fn prepare(&self, site: &Site, default_profile: &str) -> Result<(Chain, Cluster)> {
+        let chain = self.chain(site, default_profile)?;
         let spec = |nth: usize| {
             let workers = self.workers.map(|workers| format!("workers={workers}"));
             let zone = self.zones.map(|zones| format!("zone=z{}", nth % zones));
@@ -104,7 +108,7 @@ impl Setup {
 
     /// A running cluster that has certified and indexed the history, and an oracle of about `marks` blocks.
     async fn indexed(&self, site: &Site, marks: u64) -> Result<(Chain, Cluster, Oracle)> {
-        let (chain, cluster) = self.prepare(site)?;
+        let (chain, cluster) = self.prepare(site, DENSE)?;
         let oracle = start_and_index(&chain, &cluster, marks).await?;
         Ok((chain, cluster, oracle))
     }
@@ -112,7 +116,7 @@ impl Setup {
 
 /// Starts both, and waits until the history is certified and indexed. Gives an oracle of about `marks` blocks.
 async fn start_and_index(chain: &Chain, cluster: &Cluster, marks: u64) -> Result<Oracle> {
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, marks)?;
+    let oracle = history_oracle(chain, marks, SAMPLED_WALLETS)?;
     chain.start().await?;
     cluster.start()?;
     until_indexed(chain, cluster).await?;
@@ -149,9 +153,9 @@ async fn sleep(seconds: u64) -> Result<()> {
     Ok(())
 }
 
-/// An oracle of a profile's history, from the generator, that knows about `marks` blocks.
-pub fn history_oracle(profile: &Path, state_dir: &Path, funds: Funds, marks: u64) -> Result<Oracle> {
-    let simulator = Simulator::open(Profile::load(profile)?, state_dir)?;
+/// An oracle of a chain's history, from the generator, that knows about `marks` blocks and up to so many `wallets`.
+pub fn history_oracle(chain: &Chain, marks: u64, wallets: usize) -> Result<Oracle> {
+    let simulator = Simulator::load(&chain.profile, &chain.state_dir)?;
     let grid = Grid::spread(simulator.history_blocks(), marks);
-    Ok(Oracle::from_generator(&simulator, funds, grid, Detail::Full))
+    Ok(Oracle::from_generator(&simulator, chain.funds()?, grid, Detail::Full, wallets))
 }

@@ -1,6 +1,6 @@
 //! Holdings latency under an open-loop load, beside scans and ingest, and the reconciliation of all funds.
 
-use super::{Setup, breakdown, measure};
+use super::{Setup, breakdown, caches::from_disk, measure};
 use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
@@ -27,8 +27,6 @@ const LARGEST_FUND_RATE: f64 = 10.0;
 
 /// The largest fund is asked for at so many of the oracle's last blocks, one request at a time.
 const LARGEST_FUND_BLOCKS: usize = 3;
-
-const PAGE_ROWS: usize = 1000;
 
 /// The blocks at which one statement asks for all funds, as it would for a year's month ends.
 const MONTH_ENDS: usize = 12;
@@ -57,10 +55,10 @@ pub struct Options {
     timeline: Option<u64>,
 }
 
-/// Builds a cluster, and measures it first warm, then after a restart of every node.
+/// Builds a cluster, and measures it first from disk, then after a restart of every node.
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let (chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
-    run_against(options, &cluster.clients, &oracle).await?;
+    from_disk(&cluster, run_against(options, &cluster.clients, &oracle)).await?;
     if options.timeline.is_some() {
         return Ok(());
     }
@@ -162,28 +160,20 @@ fn text(value: &Value) -> String {
 /// Times a fund's first page and its whole answer with nothing else asked, and the whole answer again on the same node.
 async fn one_at_a_time(clients: &[Client], oracle: &Oracle, fund: &str) -> Result<()> {
     for (block, client) in last_marks(oracle, LARGEST_FUND_BLOCKS).into_iter().zip(clients.iter().cycle()) {
-        let expected = || oracle.holdings(fund, block).into_iter().flatten();
-        let query = [("fund", fund.to_owned()), ("at", block.to_string()), ("limit", PAGE_ROWS.to_string())];
-        let started = Instant::now();
-        let page = client.get_unread("/v1/holdings", &query).await?;
-        let (first_page, page) = (started.elapsed(), page.read().ok()?);
-        let rows = page["holdings"].as_array().context("a page has no `holdings`")?;
-        let rows = rows.iter().map(|row| (Asset::cells_of(row), text(&row["amount"])));
-        let first = expected().take(PAGE_ROWS).map(|(asset, it)| (asset.to_string(), it.to_string()));
-        ensure!(rows.eq(first), "the run is void: the first page of {fund} at block {block} is wrong");
-
         let recorder = Recorder::default();
+        recorder.ask(client, Question::at(Subject::FirstHoldings { owner: fund.into() }, block)).await;
         for _ in 0..2 {
             recorder.ask(client, Question::at(Subject::Holdings { owner: fund.into() }, block)).await;
         }
         let entries = recorder.take();
         check(&entries, oracle).verdict()?;
-        let whole: Vec<_> = exchanges(&entries).map(|it| Latency::of([it].into_iter()).quantile(1.0) * 1e3).collect();
+        let times: Vec<_> = exchanges(&entries).map(|it| Latency::of([it].into_iter()).quantile(1.0) * 1e3).collect();
         println!(
-            "{fund} alone at block {block}: first page {first_page:.1?}, all {} rows {:.0} ms, and again {:.0} ms",
-            expected().count(),
-            whole[0],
-            whole[1]
+            "{fund} alone at block {block}: first page {:.1} ms, all {} rows {:.0} ms, and again {:.0} ms",
+            times[0],
+            oracle.most_rows(fund, block).unwrap_or(0),
+            times[1],
+            times[2]
         );
         breakdown::unanswered(exchanges(&entries));
     }

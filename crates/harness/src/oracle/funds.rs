@@ -14,8 +14,6 @@ pub struct Funds {
     /// Each owner's number, by name.
     pub(super) owners: BTreeMap<String, usize>,
     pub(super) wallets: HashMap<Address, Vec<Ownership>>,
-    /// Whether holdings have only ERC-20 tokens, as those of 0.4.0 and earlier do.
-    pub omits_items: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

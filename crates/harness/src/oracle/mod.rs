@@ -6,14 +6,17 @@ mod items;
 mod read;
 mod sample;
 mod tally;
+mod wallet;
 
 pub use funds::Funds;
 pub use items::Asset;
+pub use read::BUSIEST_WALLETS;
 pub use sample::LAST_TRANSFERS;
 pub use tally::TRANSFER_TOPIC;
 
 use crate::digest::Digest;
 use crate::fingerprint::Fingerprint;
+use crate::lists::PAGE_ROWS;
 use crate::question::{Answer, Subject, describe_sum};
 use anyhow::{Context, Result};
 use dashu_int::{IBig, UBig};
@@ -22,7 +25,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The first bytes of a saved oracle.
-const FILE_VERSION: &[u8] = b"ledgerproof oracle 4\n";
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 5\n";
 
 /// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,9 +109,30 @@ impl Oracle {
         self.owners.keys().cloned().collect()
     }
 
-    /// Wallets of no fund, with 20 to 300 transfers, whose answers it knows at its last block.
+    /// Wallets of no fund whose answers it knows, with the busiest last.
     pub fn sampled_wallets(&self) -> Vec<String> {
-        self.sample.wallets.keys().cloned().collect()
+        let mut wallets = Vec::from_iter(self.sample.wallets.keys().cloned());
+        wallets.sort_by_cached_key(|wallet| self.legs(wallet));
+        wallets
+    }
+
+    /// How many movements a sampled wallet has in all.
+    pub fn legs(&self, wallet: &str) -> Option<usize> {
+        self.sample.wallets.get(wallet).map(wallet::Wallet::legs)
+    }
+
+    /// The right answer at the last block, about the holdings of a fund that always owned these sampled wallets.
+    pub fn answer_for_new_fund(&self, wallets: &[String]) -> Option<Answer> {
+        let block = self.grid.through;
+        let holdings = |wallet| Some(self.sample.wallets.get(wallet)?.balances(block).sum::<Fingerprint>());
+        self.certified(block, wallets.iter().map(holdings).sum::<Option<Fingerprint>>()?.to_string())
+    }
+
+    /// So many marks, in order, between which history has about equally many events. Most of its blocks are nearly empty.
+    pub fn marks_by_events(&self, count: u64) -> Vec<u64> {
+        let marks = Vec::from_iter(self.marks.iter().map(|(&block, mark)| (block, mark.events.rows)));
+        let events = marks.last().map_or(0, |last| last.1);
+        (1..=count).map(|nth| marks[marks.partition_point(|mark| mark.1 * count < events * nth)].0).collect()
     }
 
     pub fn sampled_transactions(&self) -> Vec<String> {
@@ -145,11 +169,18 @@ impl Oracle {
             0 => Some(&genesis),
             from => self.marks.get(&(from - 1)),
         };
-        let sample = Some(&self.sample).filter(|_| block == self.grid.through);
+        let (wallets, at_end) = (&self.sample.wallets, Some(&self.sample).filter(|_| block == self.grid.through));
         Some(match *subject {
-            Subject::Wallet { ref wallet } => sample?.wallets.get(wallet)?.0.to_string(),
-            Subject::LastTransfers { ref wallet } => sample?.wallets.get(wallet)?.1.to_string(),
-            Subject::Transaction { ref hash } => sample?.transactions.get(hash)?.to_string(),
+            Subject::Wallet { ref wallet } => {
+                wallets.get(wallet)?.balances(block).take(PAGE_ROWS).sum::<Fingerprint>().to_string()
+            }
+            Subject::Statement { ref wallet, from } => wallets.get(wallet)?.statement(from, block).to_string(),
+            Subject::Movements { ref wallet, from } => wallets.get(wallet)?.movements(from, block).to_string(),
+            Subject::LastTransfers { ref wallet } => at_end?.wallets.get(wallet)?.last_transfers.to_string(),
+            Subject::Transaction { ref hash } => at_end?.transactions.get(hash)?.to_string(),
+            Subject::FirstHoldings { ref owner } => {
+                fingerprint_of(self.holdings(owner, block)?.take(PAGE_ROWS)).to_string()
+            }
             Subject::Holdings { ref owner } => self.history(owner, block)?.fingerprint(block).to_string(),
             Subject::Events { .. } | Subject::Transfers { .. } | Subject::Blocks { .. }
                 if self.detail == Detail::Brief =>
@@ -169,7 +200,11 @@ impl Oracle {
 
     /// The right certified answer at a block.
     pub fn answer(&self, subject: &Subject, block: u64) -> Option<Answer> {
-        Some(Answer { certified: true, block, block_hash: self.hash(block)?, summary: self.expect(subject, block)? })
+        self.certified(block, self.expect(subject, block)?)
+    }
+
+    fn certified(&self, block: u64, summary: String) -> Option<Answer> {
+        Some(Answer { certified: true, block, block_hash: self.hash(block)?, summary })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -19,9 +19,12 @@ const CALLS_IN_FLIGHT: usize = 8;
 /// Blocks that one thread takes from the generator at a time.
 const BLOCKS_PER_TASK: u64 = 256;
 
-/// The sample is of the first few transfers of some random blocks.
+/// The sampled transactions are those of the first few transfers of some random blocks.
 const SAMPLED_BLOCKS: usize = 20_000;
 const SAMPLED_TRANSFERS: usize = 6;
+
+/// A full oracle's sample has so many of the busiest accounts that are in no fund, whatever else is drawn.
+pub const BUSIEST_WALLETS: usize = 16;
 
 impl Oracle {
     /// Reads settled blocks through JSON-RPC, which shares nothing with the endpoint that the product reads.
@@ -42,8 +45,19 @@ impl Oracle {
     }
 
     /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
-    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid, detail: Detail) -> Self {
+    /// Its sample is drawn from all accounts alike, and has up to so many `wallets`.
+    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid, detail: Detail, wallets: usize) -> Self {
+        let accounts = simulator.accounts() as usize;
+        let in_no_fund =
+            |rank: usize| Some(simulator.account(rank as u64)).filter(|it| !funds.wallets.contains_key(it));
+        // Every leg of a sampled wallet is kept, and the busiest have too many in the histories that need a brief oracle.
+        let busiest =
+            (0..accounts).filter_map(in_no_fund).take(if detail == Detail::Full { BUSIEST_WALLETS } else { 0 });
+        let ranks = rand::seq::index::sample(&mut StdRng::seed_from_u64(0), accounts, accounts.min(2 * wallets));
+        let wallets = Vec::from_iter(busiest.chain(ranks.into_iter().filter_map(in_no_fund)).take(wallets));
+
         let (mut tally, as_indexed) = (Tally::new(funds, grid, detail), simulator.as_indexed());
+        wallets.into_iter().for_each(|wallet| tally.sampler.follow_wallet(wallet));
         let drawn = rand::seq::index::sample(
             &mut StdRng::seed_from_u64(0),
             grid.through as usize,
@@ -59,7 +73,7 @@ impl Oracle {
             events(&block)
                 .filter(|event| event.parties().is_some())
                 .take(SAMPLED_TRANSFERS)
-                .for_each(|it| tally.follow(&it));
+                .for_each(|it| tally.sampler.follow_transaction(it.tx_hash.try_into().expect("a hash has 32 bytes")));
         }
         pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| match detail {
             Detail::Full => {

@@ -67,6 +67,16 @@ impl Event<'_> {
         Digest::default().push(self.start_row(row).bytes(sender).bytes(recipient).number(self.data))
     }
 
+    /// The same for any asset. An item's row ends with its ID.
+    pub fn leg_digest(&self, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) -> Digest {
+        let mut row = Row::default();
+        self.start_row(&mut row).bytes(sender).bytes(recipient);
+        for number in [amount].into_iter().chain(&asset.id) {
+            row.number(&number.to_be_bytes());
+        }
+        Digest::default().push(&mut row)
+    }
+
     /// The data as a number. One that fits 128 bits needs no allocation.
     fn amount(&self) -> UBig {
         UBig::from_be_bytes(self.data.strip_prefix(&[0; 16]).unwrap_or(self.data))
@@ -80,18 +90,14 @@ pub(super) struct Tally {
     detail: Detail,
     marks: Mutex<BTreeMap<u64, Mark>>,
     changes: Vec<Mutex<Changes>>,
-    sampler: Sampler,
+    /// It must be told what to follow before any block is added.
+    pub sampler: Sampler,
 }
 
 impl Tally {
     pub fn new(funds: Funds, grid: Grid, detail: Detail) -> Self {
         let changes = funds.owners.iter().map(|_| Mutex::default()).collect();
         Self { funds, grid, detail, marks: Mutex::default(), changes, sampler: Sampler::default() }
-    }
-
-    /// Adds an event's transaction and recipient to the sample, before any block is added.
-    pub fn follow(&mut self, event: &Event<'_>) {
-        self.sampler.follow(event, &self.funds);
     }
 
     pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
@@ -104,18 +110,15 @@ impl Tally {
             }
             followed.inspect(|digest| digest.lock().add(event.digest(&mut row)));
             if let Some((sender, recipient)) = event.parties() {
-                let mut digest = || event.transfer_digest(sender, recipient, &mut row);
-                self.count(&mut block.transfers, &mut digest);
-                self.sampler.add_transfer(&event, sender, recipient, digest);
+                self.count(&mut block.transfers, || event.transfer_digest(sender, recipient, &mut row));
                 let amount = event.amount();
-                self.transfer([sender, recipient], &Asset { token: *event.contract, id: None }, height, &amount);
+                self.transfer(&event, [sender, recipient], &Asset { token: *event.contract, id: None }, &amount);
                 block.amount += amount;
             } else if self.wants_items_of(&event)
                 && let Some(moved) = event.item_transfer()
             {
-                self.sampler.add_items(&moved);
                 for (asset, amount) in &moved.items {
-                    self.transfer([moved.sender, moved.recipient], asset, height, amount);
+                    self.transfer(&event, [moved.sender, moved.recipient], asset, amount);
                 }
             }
         }
@@ -140,10 +143,12 @@ impl Tally {
     /// Every event that moves items has four topics, and its parties are among them.
     fn wants_items_of(&self, event: &Event<'_>) -> bool {
         let is_known = |wallet| self.funds.wallets.contains_key(wallet) || self.sampler.follows(wallet);
-        !self.funds.omits_items && event.topics.len() == 4 && event.topics.iter().filter_map(address).any(is_known)
+        event.topics.len() == 4 && event.topics.iter().filter_map(address).any(is_known)
     }
 
-    fn transfer(&self, [sender, recipient]: [&Address; 2], asset: &Asset, height: u64, amount: &UBig) {
+    fn transfer(&self, event: &Event<'_>, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) {
+        let height = event.position.block;
+        self.sampler.add(event, [sender, recipient], asset, amount);
         self.credit(recipient, asset, height, || IBig::from(amount.clone()));
         self.credit(sender, asset, height, || -IBig::from(amount.clone()));
     }

@@ -2,6 +2,8 @@ use super::funds::Address;
 use super::items::TRANSFER_BATCH;
 use super::tally::{Event, Tally};
 use super::*;
+use crate::client::Unread;
+use crate::question::{Outcome, Question};
 use crate::rpc::Position;
 
 const TOKEN: Address = [7; 20];
@@ -20,7 +22,8 @@ pub(crate) fn small_oracle(every: u64) -> Oracle {
     let mut funds = Funds::default();
     funds.add("alpha", &wallet(1), 0, None).unwrap();
     funds.add("beta", &wallet(2), 10, Some(20)).unwrap();
-    let tally = Tally::new(funds, Grid { through: 255, every }, Detail::Full);
+    let mut tally = Tally::new(funds, Grid { through: 255, every }, Detail::Full);
+    tally.sampler.follow_wallet([1; 20]);
     let transfer = const_hex::decode_to_array(TRANSFER_TOPIC).unwrap();
     let amount = |amount: u8| [vec![0; 31], vec![amount]].concat();
     let logs = [
@@ -87,6 +90,52 @@ fn a_wallet_joins_and_leaves_a_fund_with_its_whole_balance() {
 }
 
 #[test]
+fn a_wallets_movements_and_statement_are_right_only_if_every_cell_is() -> Result<()> {
+    use serde_json::{Value, json};
+    let (oracle, token, id) = (small_oracle(1), wallet(7), UBig::from_be_bytes(&word(9)).to_string());
+    let movement = |event_index: u8, kind, sender, recipient, amount, balance, id: Option<&str>| {
+        json!({"block": 4, "tx_index": 0, "event_index": event_index, "tx_hash": const_hex::encode_prefixed([0; 32]),
+               "kind": kind, "token": token, "token_id": id, "sender": wallet(sender), "recipient": wallet(recipient),
+               "amount": amount, "balance": balance})
+    };
+    let movements = vec![
+        movement(0, "in", 0, 1, "10", "38", None),
+        movement(1, "out", 1, 2, "3", "35", None),
+        movement(2, "in", 0, 1, "1", "5", Some(&id)),
+    ];
+    let line = |id: Option<&str>, [opening, received, paid, closing]: [&str; 4]| {
+        json!({"token": token, "token_id": id, "opening": opening, "in": received, "out": paid, "joined": "0",
+               "left": "0", "internal": "0", "closing": closing})
+    };
+    let lines = vec![line(None, ["28", "10", "3", "35"]), line(Some(&id), ["4", "1", "0", "5"])];
+    for (subject, list, rows) in [
+        (Subject::Movements { wallet: wallet(1), from: 4 }, "movements", movements),
+        (Subject::Statement { wallet: wallet(1), from: 4 }, "lines", lines),
+    ] {
+        let right = Outcome::Answer(oracle.answer(&subject, 4).unwrap());
+        let is_right = |rows: &[Value]| {
+            let body = json!({"certified": true, "block": 4, "block_hash": oracle.hash(4), list: rows});
+            Question::at(subject.clone(), 4).outcome(Ok(Unread { status: 200, bytes: body.to_string().into() }))
+                == right
+        };
+        assert!(is_right(&rows) && !is_right(&rows[1..]));
+        for (nth, row) in rows.iter().enumerate() {
+            for (column, cell) in row.as_object().unwrap() {
+                let mut wrong = rows.clone();
+                wrong[nth][column] = match cell.as_str() {
+                    _ if cell.is_number() => json!(3),
+                    Some("in" | "out") => json!("internal"),
+                    Some(text) if text.starts_with("0x") => json!(format!("0xff{}", &text[4..])),
+                    _ => json!("77"),
+                };
+                assert!(!is_right(&wrong), "{column} of row {nth}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_sparse_oracle_agrees_on_its_marks_and_is_silent_elsewhere() -> Result<()> {
     let file = tempfile::NamedTempFile::new()?;
     small_oracle(7).save(file.path())?;
@@ -108,7 +157,7 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
     let simulator = corvid_sim::Simulator::open(corvid_sim::Profile::parse(profile)?, dir.path())?;
     std::fs::write(dir.path().join("funds.csv"), simulator.funds_csv())?;
     let (funds, grid) = (Funds::read(&dir.path().join("funds.csv"))?, Grid::every_block(639));
-    let direct = Oracle::from_generator(&simulator, funds.clone(), grid, Detail::Full);
+    let direct = Oracle::from_generator(&simulator, funds.clone(), grid, Detail::Full, 20_000);
     assert!(direct.holdings(direct.largest_owner().unwrap(), 639).unwrap().count() > 0);
     agrees_in_brief(&simulator, &funds);
 
@@ -124,7 +173,7 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
 fn agrees_in_brief(simulator: &corvid_sim::Simulator, funds: &Funds) {
     let grid = Grid { through: 639, every: 101 };
     let mut oracles =
-        [Detail::Full, Detail::Brief].map(|it| Oracle::from_generator(simulator, funds.clone(), grid, it));
+        [Detail::Full, Detail::Brief].map(|it| Oracle::from_generator(simulator, funds.clone(), grid, it, 20_000));
     assert!(oracles[0].sample == oracles[1].sample);
     assert_eq!(oracles[1].expect(&Subject::Events { from: 0 }, 639), None);
     let answers = |oracle: &Oracle| {

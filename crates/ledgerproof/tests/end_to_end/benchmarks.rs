@@ -2,7 +2,7 @@
 
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
-use harness::bench::{backfill, gap, history_oracle, mixed, new_fund, onboarding, queries, wallets};
+use harness::bench::{SAMPLED_WALLETS, backfill, gap, history_oracle, mixed, new_fund, onboarding, queries, wallets};
 use harness::wait::{require, until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -18,7 +18,7 @@ async fn a_gap_in_history_every_fund_and_copies_of_two_come_out_right() -> Resul
     };
     tokio::try_join!(gap::run(clients, &sources, Some(chain.history_end() - 10)), start_once_withheld)?;
 
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
+    let oracle = history_oracle(chain, 1, SAMPLED_WALLETS)?;
     backfill::run_against(clients, &oracle).await?;
     new_fund::run(clients, &oracle, &chain.description.funds_csv, &[]).await
 }
@@ -35,12 +35,18 @@ fn options<T: clap::Args>(line: &str) -> T {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wallets_of_no_fund_transactions_and_funds_that_arrive_under_load_come_out_right() -> Result<()> {
-    let world = World::certified(&format!("{SMALL_CHAIN}accounts = 2000")).await?;
+    let world = World::certified(&format!("{SMALL_CHAIN}accounts = 2000\nitem_flows = true")).await?;
     let (chain, clients) = (&world.chain, &world.cluster.clients);
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 4)?;
-    wallets::run_on(&options("wallets --rates 5 --seconds 2"), clients, Some(&world.cluster), &oracle).await?;
+    let oracle = history_oracle(chain, 4, SAMPLED_WALLETS)?;
+    wallets::run_on(
+        &options("wallets --rates 5 --seconds 2 --singles 8 --from-memory"),
+        clients,
+        Some(&world.cluster),
+        &oracle,
+    )
+    .await?;
     mixed::run_on(&options("mixed --rate 20 --users 3 --seconds 1"), clients, Some(&world.cluster), &oracle).await?;
     queries::run_against(&options("queries --rate 10 --seconds 1 --no-search"), clients, &oracle).await?;
     let onboarding = options("onboarding --imports 5 --seconds 2 --rate 5");
-    onboarding::run_on(&onboarding, clients, None, &oracle, &chain.description.funds_csv).await
+    onboarding::run_on(&onboarding, clients, None, &oracle).await
 }

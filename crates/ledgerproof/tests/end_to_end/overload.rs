@@ -4,7 +4,7 @@ use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use futures::{StreamExt, stream::FuturesUnordered};
-use harness::bench::{history_oracle, overload};
+use harness::bench::{SAMPLED_WALLETS, history_oracle, overload};
 use harness::wait::{require, until};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use serde_json::{Value, json};
@@ -25,7 +25,7 @@ async fn no_analyst_can_take_a_node_with_few_descriptors_from_the_others() -> Re
     let (chain, cluster) = (&world.chain, &world.cluster);
     cluster.certified(chain.history_end()).await?;
     until("the index", || async { require(cluster.status().await?.index_backlog == 0, "there is a backlog") }).await?;
-    let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 1)?;
+    let oracle = history_oracle(chain, 1, SAMPLED_WALLETS)?;
     let Parsed { options } = Parsed::parse_from("overload --seconds 1 --connections 1100 --json-mb 2".split(' '));
     for &hog in overload::Hog::value_variants() {
         cluster.watching(overload::beside(hog, &options, cluster, &oracle)).await?;

@@ -56,7 +56,7 @@ pub struct Options {
 }
 
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
-    let (chain, mut cluster) = options.setup.prepare(site)?;
+    let (chain, mut cluster) = options.setup.prepare(site, super::PLAIN)?;
     for (nth, node) in cluster.nodes.iter_mut().enumerate() {
         let pinned = options.cores.map(|cores| format!("taskset -c {}-{}", nth * cores, (nth + 1) * cores - 1));
         let words = options.wrapper.iter().chain(&pinned).flat_map(|command| command.split_whitespace());
