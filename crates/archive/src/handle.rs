@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// An object is damaged once its reads have failed so often and for so long, and another was read after each of them.
+/// An object is unreadable once its reads have failed so often and for so long, and another was read after each of them.
 const ROT_FAILURES: u32 = 3;
 const ROT_PATIENCE: Duration = Duration::from_secs(5);
 const REREAD_INTERVAL: Duration = Duration::from_millis(500);
@@ -233,22 +233,24 @@ impl Archive {
     }
 
     pub(crate) async fn identify(&self) -> Result<()> {
-        let found = self.download(marker::NAME, None).await?;
-        let result = match found.map(|found| marker::judge(&found, self.key())) {
-            None => Err(self.unreachable(ABSENT)),
-            Some(Marker::Ours) => Ok(()),
-            Some(Marker::Foreign) => Err(self.refused("is another cluster's: it has another key")),
-            Some(Marker::LaterFormat) => Err(self.refused("was made by a later version")),
-            Some(Marker::Damaged) => self.mend_marker().await,
+        let found = self.download(marker::NAME, None).await;
+        let result = match found.map(|found| found.map(|found| marker::judge(&found, self.key()))) {
+            Ok(None) => Err(self.unreachable(ABSENT)),
+            Ok(Some(Marker::Ours)) => Ok(()),
+            Ok(Some(Marker::Foreign)) => Err(self.refused("is another cluster's: it has another key")),
+            Ok(Some(Marker::LaterFormat)) => Err(self.refused("was made by a later version")),
+            Ok(Some(Marker::Damaged)) => self.mend_marker(Error::Damaged { name: marker::NAME.into() }).await,
+            Err(error @ Error::Unreadable { .. }) => self.mend_marker(error).await,
+            Err(error) => return Err(error),
         };
         self.note(Aspect::Marker, result.as_ref().err());
         result
     }
 
-    async fn mend_marker(&self) -> Result<()> {
+    async fn mend_marker(&self, flaw: Error) -> Result<()> {
         match self.is_probe_ours().await? {
             Some(true) => self.put_sealed(marker::NAME, marker::text(self.key()).into()).await,
-            _ => Err(Error::Damaged { name: marker::NAME.into() }),
+            _ => Err(flaw),
         }
     }
 
@@ -263,8 +265,15 @@ impl Archive {
             return Ok(());
         }
         let [first, second] = [(); 2].map(|()| Bytes::from(self.key().seal(PROBE, &[])));
-        self.create_sealed(PROBE, first).await?;
-        if self.create_sealed(PROBE, second.clone()).await? || self.download(PROBE, None).await? == Some(second) {
+        self.create_sealed(PROBE, first.clone()).await?;
+        let stored = async {
+            match self.download(PROBE, None).await {
+                // It holds nothing, so the next probe may as well have a new one.
+                Err(error @ Error::Unreadable { .. }) => self.put_sealed(PROBE, first).await.and(Err(error)),
+                stored => stored,
+            }
+        };
+        if self.create_sealed(PROBE, second.clone()).await? || stored.await? == Some(second) {
             let error = self.refused("ignores conditional writes (If-None-Match): use a store that honours them");
             self.0.is_probed.store(false, Relaxed);
             self.note(Aspect::Writes, Some(&error));
@@ -293,18 +302,18 @@ impl Archive {
         self.timed(Aspect::Writes, &load, put).await.map_err(|error| self.explain(&error))
     }
 
-    /// A store that checks its own bytes gives an error for a rotten object, and so does a bad sector. Such an object is
-    /// given as empty, which every reader takes for damaged.
+    /// A read that fails gives an error, however long it does. [`Error::Unreadable`] is for an object that may have rotted.
     pub(crate) async fn download(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         let (started, mut failures) = (Instant::now(), 0);
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         loop {
-            match self.0.link.in_turn(bytes, self.download_once(name, range.clone())).await {
-                Err(error) if may_be_rot(&error) && self.gives_other_than(name).await => failures += 1,
+            let cause = match self.0.link.in_turn(bytes, self.download_once(name, range.clone())).await {
+                Err(error) if may_be_rot(&error) && self.gives_other_than(name).await => error.to_string(),
                 result => return result.map_err(|error| self.explain(&error)),
-            }
+            };
+            failures += 1;
             if failures >= ROT_FAILURES && started.elapsed() >= ROT_PATIENCE {
-                return Ok(Some(Bytes::new()));
+                return Err(Error::Unreadable { location: self.0.location.clone(), name: name.into(), cause });
             }
             sleep(REREAD_INTERVAL).await;
         }

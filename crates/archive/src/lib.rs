@@ -38,7 +38,14 @@ pub enum Error {
     /// It is another cluster's, or cannot keep an archive's promises. Only an operator can help.
     #[error("{0}")]
     Refused(String),
-    /// The object is there, but is not what was written under its name, or keeps failing while others are read.
+    /// One object keeps failing while others are read. A store gives the same errors for rot as for trouble that passes, so
+    /// nothing is known of the object. Only a caller who loses nothing either way may go on.
+    #[error(
+        "the archive {location} keeps failing to serve {name}: {cause}. Try again. If it never comes right, put that object \
+         back from a copy, or replace it with an empty one, which counts as damaged"
+    )]
+    Unreadable { location: String, name: String, cause: String },
+    /// The object was read, and is not what was written under its name.
     #[error("the archive has a damaged {name}")]
     Damaged { name: String },
     /// A log's entry is absent, or another stands in its place.
@@ -49,4 +56,9 @@ pub enum Error {
 impl Error {
     /// Tells the archive's problems from a node's others.
     pub const PREFIX: &str = "the archive ";
+
+    /// Whether the same call may succeed later with no repair. Such a failure is never damage, absence or a loss.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Unreadable { .. })
+    }
 }

@@ -234,7 +234,7 @@ impl Storage for Memory {
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
-        self.write(|objects| drop(objects.remove(name))).await
+        self.write(|objects| drop((objects.remove(name), self.withheld.lock().remove(name)))).await
     }
 
     async fn list(&self, folder: &str, from: Option<String>) -> Result<Page> {

@@ -27,7 +27,13 @@ impl Archive {
 
     /// The name of a node that is running on this archive.
     pub async fn call_roll(&self) -> Result<Option<String>> {
-        let earlier = self.answer().await?;
+        let earlier = match self.answer().await {
+            // It answers an earlier call, and nobody else would replace it.
+            Err(Error::Unreadable { name, .. }) if name == ANSWER => {
+                self.delete(ANSWER).await.map(|()| Bytes::new())?
+            }
+            earlier => earlier?,
+        };
         self.begin_roll_call().await?;
         let deadline = Instant::now() + Self::ROLL_CALL_TIME;
         loop {

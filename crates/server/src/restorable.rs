@@ -1,7 +1,6 @@
 //! Whether the archive could give the cluster back, found by reading what a restore would.
 
 use crate::node::Node;
-use archive::Error;
 use consensus::Record;
 use corvid::{Height, Span};
 use ledger::{Command, Ledger, RecordStep};
@@ -26,7 +25,7 @@ async fn record_flaw(node: &Node) -> Option<String> {
     match Record::read(&node.archive).await.map(|record| record.map_or(0, |it| it.position.number)) {
         Ok(last) => (last < recorded).then(|| format!("its record ends at entry {last}, and should reach {recorded}")),
         Err(error) => {
-            if matches!(error, Error::Damaged { .. } | Error::Lacks { .. }) {
+            if Record::calls_for_new_start(&error) {
                 // The leader's own slow reading might take half an hour to come to it.
                 node.ledger.submit(Command::Record(RecordStep::Mend)).await.ok();
             }

@@ -23,6 +23,7 @@ impl Predecessor {
     pub async fn backup_of(&self, Record { state, .. }: &Record) -> Result<Backup> {
         let store = OfflineStore::new(&self.archive, state)?;
         let mut backup = Backup::new(ingest::genesis(state, &store).await.context(UNFOUNDED)?);
+        store.check_reads()?;
         let genesis = &mut backup.genesis;
         // The archive may lack the page with the very last checkpoint below a dispute. Any other backup's checkpoint adds
         // nothing, and may be of a branch that has fallen since.
@@ -49,12 +50,15 @@ impl Predecessor {
 
     /// With any dispute that only the backup has.
     pub async fn record(&self) -> Result<Record> {
-        self.checked_record().await.context(match self.backup {
-            Some(_) => {
-                "cannot bring the backup up to date. If its archive has moved, name it with --archive. If that is lost \
-                 for good, --accept-loss restores the backup alone, and gives up every later change"
-            }
-            None => "cannot restore from the archive",
+        self.checked_record().await.map_err(|error| {
+            let is_there = matches!(error.downcast_ref(), Some(archive::Error::Unreadable { .. }));
+            error.context(match self.backup {
+                Some(_) if !is_there => {
+                    "cannot bring the backup up to date. If its archive has moved, name it with --archive. If that is lost \
+                     for good, --accept-loss restores the backup alone, and gives up every later change"
+                }
+                _ => "cannot restore from the archive",
+            })
         })
     }
 

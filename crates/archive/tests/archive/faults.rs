@@ -3,7 +3,7 @@
 use crate::places::{KEY, Place, settings};
 use crate::suite::extend;
 use anyhow::Result;
-use archive::{Appended, Archive, Error, Fault, Location, Memory, Position};
+use archive::{Appended, Archive, Error, Fault, Location, Memory, Part, Position};
 use futures::FutureExt;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -128,18 +128,60 @@ async fn two_roll_calls_at_once_both_find_the_node_that_answers_the_later() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_object_that_keeps_failing_while_others_are_read_is_damaged() -> Result<()> {
+async fn an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent() -> Result<()> {
     let memory = Memory::new();
-    let log = memory.archive().log("record");
+    let (archive, log) = (memory.archive(), memory.archive().log("record"));
     let at = extend(&log, Position::START, &["one"]).await?[1];
-    memory.withhold(&log.name(1), ErrorKind::Other);
-    assert_eq!(log.confirm(at).await, Err(Error::Damaged { name: log.name(1) }));
-    assert_eq!(log.archive().problem(), None);
-    log.mend(Position::START, "one".into()).await?;
-    log.confirm(at).await?;
+    let (packs, part) = (archive.packs()?, Part { id: [1; 32], offset: 0, bytes: 3 });
+    packs.create("a/1", vec![(part.id, "one".into())]).await?;
+    archive.reserve_packs("trial", ["a/1".into()].into()).await?;
+    let stored = memory.raw(&log.name(1));
+    for name in [&log.name(1), "files/a/1", "rehearsals/trial/reserved", "moved-to"] {
+        memory.withhold(name, ErrorKind::Other);
+    }
+    for error in [
+        log.confirm(at).await.err(),
+        log.get(1).await.err(),
+        log.mend(Position::START, "other".into()).await.err(),
+        packs.read("a/1", part, 0..3).await.err(),
+        packs.exists("a/1").await.err(),
+        packs.reserved().await.err(),
+        archive.moved_to().await.err(),
+    ] {
+        assert!(matches!(&error, Some(error @ Error::Unreadable { .. }) if error.may_pass()), "{error:?}");
+    }
+    assert_eq!((log.archive().problem(), memory.raw(&log.name(1))), (None, stored));
 
+    // The operator gives it up.
+    memory.replace(&log.name(1), Default::default());
+    assert_eq!(log.confirm(at).await, Err(Error::Damaged { name: log.name(1) }));
+    log.mend(Position::START, "one".into()).await?;
+    Ok(log.confirm(at).await?)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_marker_or_probe_that_keeps_failing_is_written_again() -> Result<()> {
+    let memory = Memory::new();
+    memory.archive().check().await?;
     memory.withhold("ledgerproof-archive", ErrorKind::Other);
-    Ok(log.archive().check().await?)
+    memory.archive().check().await?;
+    memory.withhold("probe", ErrorKind::Other);
+    assert!(memory.archive().check().await.is_err_and(|error| error.may_pass()));
+    Ok(memory.archive().check().await?)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_to_a_roll_call_that_cannot_be_read_does_not_pass_for_silence() {
+    let memory = Memory::new();
+    let archive = memory.archive();
+    let node = async {
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        answer(&archive).await.unwrap();
+        memory.withhold("roll-call-answer", ErrorKind::Other);
+    };
+    assert!(matches!(tokio::join!(archive.call_roll(), node).0, Err(Error::Unreadable { .. })));
+    // It does not stand in the way of the next.
+    assert_eq!(archive.call_roll().await, Ok(None));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@
 
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode, Raft};
-use crate::record::{End, Entry, Header, Snapshot};
+use crate::record::{End, Entry, Header, Record, Snapshot};
 use crate::rule;
 use crate::types::{Encoded, encode, seats};
 use archive::{Error, Position};
@@ -93,7 +93,7 @@ impl LocalNode {
                 if told.replace(error.clone()).as_ref() != Some(&error) {
                     tracing::warn!(%error, "cannot write or read the record");
                 }
-                is_flawed |= matches!(error, Error::Damaged { .. } | Error::Lacks { .. });
+                is_flawed |= Record::calls_for_new_start(&error);
                 // The archive's handle reports it if calls fail.
                 let problem = (!matches!(error, Error::Unreachable(_))).then(|| error.to_string());
                 self.vitals.set_problem(PROBLEM_KEY, problem);
@@ -114,7 +114,7 @@ impl Writer<'_> {
     async fn find_end(&self, is_flawed: bool) -> Result<(), Setback> {
         let (local, generation) = (self.local, self.member.generation);
         let earlier = self.current().await?.record.head;
-        let End { last, entry } = local.record.end().await?;
+        let End { last, entry } = local.record.end_for_writer(earlier.number).await?;
         // If it still leads, it knows of every entry that an earlier leader had written by then.
         let state = self.current().await?;
         let known = state.record.head;

@@ -120,6 +120,14 @@ impl RecordLog {
         Ok(End { last, entry: self.get_sound(last).await? })
     }
 
+    /// The same for the leader, whose ledger has all that the entry `own` holds, and can go on without reading it.
+    pub async fn end_for_writer(&self, own: u64) -> Result<End> {
+        match self.end().await {
+            Err(Error::Unreadable { name, .. }) if name == self.0.name(own) => Ok(End { last: own, entry: None }),
+            end => end,
+        }
+    }
+
     /// What the record says to a node that remembers `mark`.
     pub async fn reading(&self, end: &End, mark: Mark) -> Result<Reading> {
         let head = |Entry { header, .. }: &Entry| Head {
@@ -154,7 +162,11 @@ impl RecordLog {
             return Err(Error::Lacks { number: header.end.number });
         }
         let number = header.end.number - 1;
-        let before = self.get_sound(number).await?.map_or(Position { number, ..Position::START }, |it| it.position);
+        let before = match self.get_sound(number).await {
+            Err(Error::Unreadable { .. }) => None,
+            before => before?,
+        };
+        let before = before.map_or(Position { number, ..Position::START }, |it| it.position);
         self.0.mend(before, encode(header, &[])).await
     }
 
@@ -211,6 +223,17 @@ impl RecordLog {
             }
         }
         if state.lineage == end.lineage { Ok(state) } else { Err(Error::Lacks { number: end.number }) }
+    }
+}
+
+impl Record {
+    /// Whether the leader should start the record anew. That loses nothing, so it also does for a part that may only be away.
+    pub fn calls_for_new_start(error: &Error) -> bool {
+        match error {
+            Error::Damaged { .. } | Error::Lacks { .. } => true,
+            Error::Unreadable { name, .. } => name.starts_with(ENTRIES) || name.starts_with(SNAPSHOTS),
+            Error::Unreachable(_) | Error::Refused(_) => false,
+        }
     }
 }
 

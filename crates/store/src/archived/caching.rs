@@ -311,7 +311,8 @@ async fn fetch_one(
 ) -> Result<Option<(FileId, FileCopy)>, Setback> {
     let Some(copy) = file.archived else { return Ok(None) };
     let bytes = match archived.read_all(file, copy).await {
-        Err(error) if error.is_damaged_pack() => return Ok(None),
+        // It is being examined, and must not hold up the others.
+        Err(error) if error.is_damaged_pack() || matches!(error, archive::Error::Unreadable { .. }) => return Ok(None),
         read => read?,
     };
     let (name, sums) = (grant.next_name(), Sums::of(&bytes));

@@ -70,8 +70,9 @@ pub(crate) struct Archived {
     last_reply: Mutex<Instant>,
     chunks: Cache<(B256, u64), Bytes>,
     sums: Cache<B256, Sums>,
-    /// The files that a read has found damaged.
+    /// The files that a read has found damaged or unreadable.
     doubted: Mutex<BTreeSet<FileId>>,
+    unreadable: scrub::Unreadable,
     /// The files that have been read from the archive since `caching` last looked.
     missed: Mutex<BTreeSet<FileId>>,
     pub heat: caching::Heat,
@@ -92,6 +93,7 @@ impl Archived {
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
             doubted: Mutex::default(),
+            unreadable: scrub::Unreadable::default(),
             missed: Mutex::default(),
             heat: caching::Heat::default(),
             traffic: Mutex::default(),

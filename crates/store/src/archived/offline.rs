@@ -9,16 +9,23 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledger::{ArchiveCopy, CopyName, File, State};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 /// It only reads. Each block's tag shows that it was written for a file of the ledger's hash.
 pub struct OfflineStore<'a> {
     packs: Packs,
     state: &'a State,
+    failure: OnceLock<Error>,
 }
 
 impl<'a> OfflineStore<'a> {
     pub fn new(archive: &Archive, state: &'a State) -> archive::Result<Self> {
-        Ok(Self { packs: archive.packs()?, state })
+        Ok(Self { packs: archive.packs()?, state, failure: OnceLock::new() })
+    }
+
+    /// Fails if any read has for another reason than damage. A caller who does without a file must ask.
+    pub fn check_reads(self) -> archive::Result<()> {
+        self.failure.into_inner().map_or(Ok(()), Err)
     }
 
     pub async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> archive::Result<bool> {
@@ -50,7 +57,12 @@ impl Store for OfflineStore<'_> {
         let unreadable = |cause| StoreError::Unreadable { file: file.id, cause };
         let copy = file.archived.ok_or_else(|| unreadable("the archive lacks it".into()))?;
         let ([part, _], whole) = (parts(file.hash, file.bytes, copy.offset), covering(&range, file.bytes));
-        let bytes = self.fetch(copy, part, whole.clone()).await.map_err(|error| unreadable(error.to_string()))?;
+        let bytes = self.fetch(copy, part, whole.clone()).await.map_err(|error| {
+            if !error.is_damaged_pack() {
+                self.failure.set(error.clone()).ok();
+            }
+            unreadable(error.to_string())
+        })?;
         Ok(bytes.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
     }
 }

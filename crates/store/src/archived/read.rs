@@ -102,8 +102,9 @@ impl Archived {
         found_whole(read.await)
     }
 
-    fn doubt(&self, file: &File, error: &Error) {
-        self.doubted.lock().extend(error.is_damaged_pack().then_some(file.id));
+    pub(super) fn doubt(&self, file: &File, error: &Error) {
+        let is_doubtful = error.is_damaged_pack() || matches!(error, Error::Unreadable { .. });
+        self.doubted.lock().extend(is_doubtful.then_some(file.id));
     }
 
     fn stream(

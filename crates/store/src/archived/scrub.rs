@@ -7,9 +7,11 @@ use crate::disk::Stored;
 use crate::node::Local;
 use crate::placement::homes;
 use crate::scrub::{SCRUB_BYTES_PER_MICROSECOND, SCRUB_REST, share};
-use futures::StreamExt;
+use archive::Error;
+use futures::{StreamExt, stream};
 use ledger::{ArchiveReport, CopyName, File, FileId, NodeName, Nodes};
-use std::{sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// What even the smallest file counts as, since a bucket charges for each request.
@@ -21,6 +23,10 @@ const RESTS_PER_ROUND: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const DOUBT_INTERVAL: Duration = Duration::from_millis(500);
+const DOUBTS_AT_ONCE: usize = 8;
+
+/// A pack that cannot be read for so long, while other objects can, is given up.
+const ROT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One round of so many also reads damaged copies that are their files' last, since an operator may have put them back.
 const ROUNDS_PER_RETRY: usize = 10;
@@ -60,9 +66,28 @@ pub(super) async fn follow_doubts(archived: &Archived) {
             files.extend(lost.keys().skip(retried).take(RETRIES_AT_ONCE));
             retried += RETRIES_AT_ONCE;
         }
-        for file in files {
-            archived.examine(file).await.ok();
-        }
+        let examine = async |file| drop(archived.examine(file).await);
+        stream::iter(files).for_each_concurrent(DOUBTS_AT_ONCE, examine).await;
+    }
+}
+
+/// The files that the archive has failed to serve at every try, each with its pack and the time of the first.
+///
+/// Only time tells rot from trouble that passes, so such a file is tried again and again before it is given up.
+#[derive(Default)]
+pub(super) struct Unreadable(Mutex<BTreeMap<FileId, (CopyName, Instant)>>);
+
+impl Unreadable {
+    /// Notes one more failure, and says whether its pack has been failing for too long.
+    fn has_rotted(&self, file: FileId, pack: CopyName) -> bool {
+        let mut files = self.0.lock();
+        let since = files.values().filter(|it| it.0 == pack).map(|it| it.1).min().unwrap_or_else(Instant::now);
+        files.insert(file, (pack, since));
+        since.elapsed() >= ROT_PATIENCE
+    }
+
+    fn forget(&self, file: FileId) {
+        self.0.lock().remove(&file);
     }
 }
 
@@ -80,8 +105,20 @@ impl Archived {
     /// Whether the archive's copy of a file is whole. The ledger knows it too when this returns. One that has none passes.
     pub async fn examine(&self, id: FileId) -> Result<bool, Setback> {
         let file = self.ledger.view().files.get(id).cloned();
-        let Some(file @ File { archived: Some(copy), .. }) = file else { return Ok(true) };
-        let is_whole = self.is_whole(&file, copy).await?;
+        let Some(file @ File { archived: Some(copy), .. }) = file else {
+            self.unreadable.forget(id);
+            return Ok(true);
+        };
+        let read = match self.is_whole(&file, copy).await {
+            Err(Error::Unreadable { .. }) if copy.is_damaged || self.unreadable.has_rotted(id, copy.pack) => Ok(false),
+            Err(error @ Error::Unreadable { .. }) => {
+                self.doubt(&file, &error);
+                return Err(error.into());
+            }
+            read => read,
+        };
+        self.unreadable.forget(id);
+        let is_whole = read?;
         if is_whole == copy.is_damaged {
             tracing::warn!(file = %id, pack = %copy.pack, is_whole, "reporting a copy in the archive");
             let report = if is_whole { ArchiveReport::Whole } else { ArchiveReport::Damaged };

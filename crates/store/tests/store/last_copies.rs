@@ -142,9 +142,24 @@ async fn a_pack_that_the_bucket_will_not_serve_is_uploaded_again() {
     let id = cluster.store_segment(None, &noise(BYTES)).await;
     let rotten = cluster.pack_of(id);
     bucket.withhold(&rotten, ErrorKind::Other);
-    assert_eq!(cluster.check().await.archive.error, None);
+    assert!(cluster.check().await.archive.error.is_some_and(|error| error.contains("keeps failing")));
+    tokio::time::sleep(Duration::from_secs(45)).await;
+    assert_eq!(cluster.pack_of(id), rotten, "it is given up only after a minute");
+    until("it is given up", || cluster.pack_of(id) != rotten).await;
     cluster.until_safe().await;
-    assert!(cluster.pack_of(id) != rotten && cluster.check().await.is_clean());
+    assert!(cluster.check().await.is_clean());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_that_the_bucket_does_not_serve_for_a_while_is_not_called_damaged() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    let pack = cluster.pack_of(id);
+    bucket.withhold(&pack, ErrorKind::Other);
+    assert!(cluster.check().await.archive.error.is_some());
+    bucket.replace(&pack, bucket.raw(&pack));
+    assert!(cluster.check().await.is_clean() && cluster.pack_of(id) == pack);
 }
 
 #[tokio::test(flavor = "multi_thread")]
