@@ -41,6 +41,9 @@ pub async fn arrive(
             has_record(&old).await
         });
         let had_record = old.await;
+        if let Err(error @ Error::Unreadable { .. }) = had_record {
+            return Err(error.into());
+        }
         // An empty place is more often mistyped than meant.
         ensure!(
             !is_empty || had_record == Ok(false),
@@ -137,13 +140,18 @@ impl<'a> Copies<'a> {
             let (is_ahead, doubt) = match opened.and_then(async |it| Ok((Record::length(&it).await?, it))).await {
                 Ok((_, other)) if here.is_same_as(&other).await? => continue,
                 Ok((length, other)) => {
-                    pending.extend(moved_to(&other).await?.map(|place| (place, is_later)));
+                    let next = moved_to(&other).await?;
+                    // Only a place that was left behind has a reason to lack entries. Once it has had its roll call, so
+                    // has any other, since a take-over writes here.
+                    let may_be_behind = (next.is_some() || self.called.contains(other.location())) && !is_later;
+                    pending.extend(next.map(|place| (place, is_later)));
                     // A place that has lost its past may have lost more.
-                    let has_lost = (is_later || length == 0) && Record::lacks_part_of(&other, here).await?;
+                    let has_lost = (!may_be_behind || length == 0) && Record::lacks_part_of(&other, here).await?;
                     let is_ahead = Record::lacks_part_of(here, &other).await?;
                     copies.push(other);
-                    (is_ahead, has_lost.then(|| format!("the archive {place} has lost its record")))
+                    (is_ahead, has_lost.then(|| format!("the archive {place} has lost its record, or the end of it")))
                 }
+                Err(error @ Error::Unreadable { .. }) => return Err(error.into()),
                 // A folder that is not mounted looks just like one that was deleted after a move.
                 Err(error) => (false, Some(error.to_string())),
             };

@@ -106,7 +106,7 @@ impl Restore {
     async fn rehearse(&self, old: &Predecessor) -> Result<ClusterFile> {
         let name = Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ").to_string();
         let place = old.location.join(&format!("{}/{name}", archive::REHEARSALS));
-        let record = old.record().await?;
+        let mut record = old.record().await?;
         ensure!(
             record.state.pack_folders.iter().all(|it| !it.is_lent),
             "a rehearsal cannot be rehearsed: name the real archive"
@@ -114,6 +114,7 @@ impl Restore {
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
         Copies::of(&old.archive, &old.keys.archive, None, self.accept_older_copy).compare().await?;
         self.check_record(old, &record).await?;
+        self.skip_versions(old, &mut record)?;
         let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
             &self.layout,
@@ -162,11 +163,9 @@ impl Restore {
         }
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
         let copies = others.unused(None).await?;
-        // What is lost may have given out later versions, and a higher W.
-        if self.accept_older_copy {
-            record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
-        }
+        self.skip_versions(old, &mut record)?;
         let mut backup = old.backup_of(&record).await?;
+        // What is lost may have shown a higher W.
         backup.genesis.awaits_settled_tip |= self.accept_older_copy;
         let mut backup = self.revive(backup).await?;
         let admin = Admin::add(&mut backup, ADMIN, &old.keys.wrapping)?;
@@ -187,6 +186,14 @@ impl Restore {
         }
         old.archive.note_arrival().await?;
         founding.write(backup, admin, &old.keys)
+    }
+
+    /// A later copy of the archive may have given out more. Only a backup says where the cluster's own copy is.
+    fn skip_versions(&self, old: &Predecessor, record: &mut Record) -> Result<()> {
+        if self.accept_older_copy || old.named_place().is_none() {
+            record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
+        }
+        Ok(())
     }
 
     /// Refuses what the operator cannot have meant, while the old cluster can still be started.

@@ -475,3 +475,56 @@ async fn a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_m
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_no_backup_vouches_for_skips_versions() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, key) = (it.back_up().await?, it.dir().join("cluster/wrapping.key"));
+    it.world.cluster.kill()?;
+    let alone = ["--archive", &it.location, "--wrapping-key", text(&key)];
+    let rehearsal = [&alone[..], &["--rehearse"]].concat();
+    for (name, from) in [("vouched", &[text(&backup)][..]), ("trial", &rehearsal), ("alone", &alone)] {
+        let config = setup::Config::load(&it.restore(name, from)?.nodes[0].dir.with_extension("toml"))?;
+        let mut state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
+        let next = state.decoders.add(ledger::Abi { name: "new".into(), json: "[]".into() });
+        assert_eq!((next.0 > 1 << 40, state.awaits_settled_tip()), (name != "vouched", false), "{name}: {next}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_went_back_past_a_copy_does_not_vouch_for_it() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, early, second) = (it.back_up().await?, it.dir().join("early"), it.dir().join("second"));
+    for (image, user) in [(&early, "one"), (&second, "other")] {
+        it.tamper(|stored| copy(stored, image)).await?;
+        verdict(it.admin(), &["users", "add", user]).await?;
+    }
+    it.world.cluster.kill()?;
+    copy(&early, &it.stored())?;
+    assert_not_restored(it.restore("refused", &[text(&backup), "--archive", text(&second)]), "has lost its record");
+    // A take-over writes to the copy before it compares the two again.
+    copy(&second, &it.stored())?;
+    it.restore("heir", &[text(&backup), "--archive", text(&second), "--take-over"]).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_cannot_be_read_is_neither_damage_nor_absence() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    // Reading a folder fails, while every other object is served.
+    let (last, aside) = (files_in(&it.stored().join("record"))?.pop().context("an entry")?, it.dir().join("aside"));
+    fs::rename(&last, &aside)?;
+    fs::create_dir(&last)?;
+    let said = format!("{:#}", it.restore("refused", &[text(&backup)]).expect_err("it should be refused"));
+    assert!(said.contains("keeps failing to serve record/") && !said.contains("--accept-loss"), "{said}");
+    fs::remove_dir(&last)?;
+    fs::rename(&aside, &last)?;
+
+    copy(&it.stored(), &it.dir().join("second"))?;
+    fs::create_dir(it.stored().join("owner"))?;
+    let moved = run(&mut set_archive(&it.world.turn.site, "second"));
+    assert!(format!("{moved:?}").contains("keeps failing to serve owner"), "{moved:?}");
+    Ok(())
+}
