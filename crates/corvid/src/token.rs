@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 /// The Keccak-256 of `Transfer(address,address,uint256)`.
 pub const TRANSFER: Word = alloy_primitives::hex!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
 /// Of `Deposit(address,uint256)`.
-const DEPOSIT: Word = alloy_primitives::hex!("e1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c");
+pub const DEPOSIT: Word = alloy_primitives::hex!("e1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c");
 /// Of `Withdrawal(address,uint256)`.
 const WITHDRAWAL: Word = alloy_primitives::hex!("7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65");
 /// Of ERC-1155's `TransferSingle(address,address,address,uint256,uint256)`.

@@ -7,7 +7,7 @@ use corvid::{Chain, ChainKind};
 use corvid_sim::Simulator;
 use serde::{Deserialize, Serialize};
 use setup::archiving::{self, Choice};
-use setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
+use setup::{ChainConsent, ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -53,6 +53,8 @@ pub struct Demo {
     port: Option<u16>,
     #[command(flatten)]
     archive: Choice,
+    #[command(flatten)]
+    consent: ChainConsent,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,7 +114,9 @@ impl Demo {
     async fn prepare(&self, dir: &Directory, profile: &str) -> Result<(Chain, ChainKind, Registries)> {
         if !self.rpcs.is_empty() {
             wait_for_own_node(&self.finality_rpcs()).await?;
-            let key = signer::open_key(&dir.join(SIGNER_KEY), &self.finality_rpcs(), None).await?;
+            let key = signer::open_key(&dir.join(SIGNER_KEY), &self.finality_rpcs(), None, self.consent).await?;
+            // An earlier run may have left the key.
+            self.consent.admit(key.chain_id)?;
             return Ok((key.chain(), ChainKind::Ethereum(key.rule()), Registries::default()));
         }
         eprintln!("Preparing the chain...");

@@ -1,8 +1,9 @@
 //! `ledgerproof signer`: signs the Ethereum blocks that its endpoints call finalized.
 
 use anyhow::{Context, Result, ensure};
-use corvid::B256;
+use corvid::{B256, Network};
 use ethereum_rpc::signer::{Key, Quorum, Signer};
+use setup::ChainConsent;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,8 @@ pub struct Run {
     quorum: Option<u8>,
     #[arg(long, default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
+    #[command(flatten)]
+    consent: ChainConsent,
 }
 
 /// Keeps the keys in URLs out of the list of processes.
@@ -29,7 +32,10 @@ impl Run {
     pub fn run(self) -> Result<()> {
         runtime::become_server()?;
         runtime::block_on(1, async {
-            let key = open_key(&self.key, &self.endpoints, self.quorum).await?;
+            let key = open_key(&self.key, &self.endpoints, self.quorum, self.consent).await?;
+            if let Some(warning) = Network::warning(key.chain_id) {
+                eprintln!("warning: {warning}");
+            }
             let (chain, quorum) = (key.chain(), key.quorum);
             let signer = Signer::new(key, &setup::rpc_urls(&self.endpoints)?)?;
             let listener = runtime::listen(self.listen)?;
@@ -42,10 +48,11 @@ impl Run {
 }
 
 /// Reads a key file, or else makes one for the chain that `endpoints` serve.
-pub async fn open_key(path: &Path, endpoints: &[String], quorum: Option<u8>) -> Result<Key> {
+pub async fn open_key(path: &Path, endpoints: &[String], quorum: Option<u8>, consent: ChainConsent) -> Result<Key> {
     if !path.try_exists()? {
         let endpoints = Quorum::new(&setup::rpc_urls(endpoints)?, quorum.unwrap_or(1))?;
         let key = endpoints.new_key(B256::new(rand::random())).await.context("cannot find out the chain's ID")?;
+        consent.admit(key.chain_id)?;
         ensure!(quorum.is_none_or(|it| it == key.quorum), "a quorum must be more than half of the endpoints");
         let written = net::durable::write(&std::path::absolute(path)?, &serde_json::to_vec_pretty(&key)?);
         written.with_context(|| format!("cannot write {}", path.display()))?;

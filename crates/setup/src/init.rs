@@ -4,7 +4,7 @@ use super::archiving::Choice;
 use super::config::Role;
 use super::{Backup, Config, Directory, NodeSpec, read};
 use anyhow::{Context, Result, ensure};
-use corvid::{B256, Chain, ChainKind, Height, Span};
+use corvid::{B256, Chain, ChainKind, Height, Network, Span};
 use ethereum_rpc::signer::Signers;
 use ledger::{Genesis, SigningSecret};
 use net::Authority;
@@ -40,6 +40,21 @@ impl Layout {
         let rule = Signers::new(super::rpc_urls(&self.signers)?).rule().await.context("start the signer first")?;
         ensure!(rule.is_signed_by(chain), "the signer has another --chain-id or --chain-key");
         Ok(ChainKind::Ethereum(rule))
+    }
+}
+
+/// The operator's word on a chain in Ethereum's format, wherever one is chosen.
+#[derive(Clone, Copy, clap::Args)]
+pub struct ChainConsent {
+    /// Takes a chain whose ID is not known. You vouch that every log of it is under its receipts roots. Its answers and certificates say that it is unknown
+    #[arg(long)]
+    accept_unknown_chain: bool,
+}
+
+impl ChainConsent {
+    pub fn admit(self, chain_id: u64) -> Result<()> {
+        Network::admit(chain_id, self.accept_unknown_chain)?;
+        Ok(())
     }
 }
 

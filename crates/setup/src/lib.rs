@@ -27,7 +27,7 @@ pub use claim::claim_data;
 pub use config::{Config, NodeSpec, rpc_urls};
 pub use directory::{ClusterFile, Directory};
 pub use founding::found;
-pub use init::{Layout, Registries};
+pub use init::{ChainConsent, Layout, Registries};
 pub use lock::lock;
 pub use pointer::{announce_demo, last_demo};
 
@@ -50,6 +50,8 @@ pub enum Setup {
         /// The public key that signs the chain's checkpoints. Get it from Corvid's operator or from your signer, not from an endpoint
         #[arg(long)]
         chain_key: B256,
+        #[command(flatten)]
+        consent: ChainConsent,
         #[command(flatten)]
         registries: Registries,
     },
@@ -112,7 +114,10 @@ impl Setup {
             _ => None,
         };
         match self {
-            Setup::Init { layout, archive, chain_id, chain_key, registries } => {
+            Setup::Init { layout, archive, chain_id, chain_key, consent, registries } => {
+                if !layout.signers.is_empty() {
+                    consent.admit(chain_id)?;
+                }
                 let chain = Chain { id: chain_id, key: chain_key };
                 let backup = registries.into_backup(chain, runtime::block_on(1, layout.chain_kind(&chain))?)?;
                 finish(&layout.dir, &runtime::block_on(1, found(&layout, &archive, backup, "admin"))?)

@@ -5,7 +5,7 @@ use super::reply::LONGEST_REPLY_SECONDS;
 use super::{Endpoint, SourceError, chain_of};
 use chain::{Frame, Tip};
 use corvid::wire::{LONG_POLL, Request, density_part};
-use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Network, Span, ends_on_checkpoint};
 use ethereum_rpc::signer::{SignerError, Signers};
 use ethereum_rpc::{Client, Error, Url};
 use futures::future::{OptionFuture, ready, try_join_all};
@@ -180,7 +180,9 @@ impl Shared {
 
     async fn blocks(&self, part: Span) -> Result<Vec<Frame>, Error> {
         let blocks = self.client.blocks(part).await?;
-        Ok(blocks.into_iter().map(|block| block.map_or_else(Frame::Unreadable, Frame::Block)).collect())
+        let network = Network::of(self.ledger.view().chain.unwrap_or_default().id);
+        let blocks = blocks.into_iter().map(|block| block?.of_network(network));
+        Ok(blocks.map(|block| block.map_or_else(Frame::Unreadable, Frame::Block)).collect())
     }
 
     async fn density(&self, span: Span, samples: u32) -> Result<Option<Frame>, Error> {
