@@ -6,11 +6,13 @@ use crate::{Client, Error};
 use alloy_primitives::{Address, Bytes, U64, U256, keccak256};
 use alloy_trie::nodes::TrieNode;
 use alloy_trie::{EMPTY_ROOT_HASH, Nibbles, TrieAccount};
-use corvid::B256;
+use corvid::{Asset, B256};
 use ethereum::Header;
 use serde_json::json;
 
+/// `balanceOf(address)`, and ERC-1155's `balanceOf(address,uint256)`.
 const BALANCE_OF: &str = "0x70a08231";
+const BALANCE_OF_ITEM: &str = "0x00fdd58e";
 
 /// One for each nibble of a key, and the leaf.
 const MOST_PROOF_NODES: usize = 65;
@@ -42,14 +44,18 @@ impl Client {
         self.call_all(&Vec::from_iter(calls)).await?.into_iter().zip(wallets).map(balance).collect()
     }
 
-    /// The endpoint's word for `balanceOf` after a block, of each token and wallet. `None` where the contract gives no number.
+    /// The endpoint's word for `balanceOf` after a block, of each asset and wallet. `None` where the contract gives no number.
     pub async fn token_balances(
         &self,
         header: &Header,
-        pairs: &[(Address, Address)],
+        pairs: &[(Asset, Address)],
     ) -> Result<Vec<Option<U256>>, StateError> {
-        let calls = pairs.iter().map(|(token, wallet)| {
-            ("eth_call", json!([{"to": token, "data": format!("{BALANCE_OF}{:x}", wallet.into_word())}, {"blockHash": header.hash}]))
+        let calls = pairs.iter().map(|(asset, wallet)| {
+            let data = match asset.token_id {
+                None => format!("{BALANCE_OF}{:x}", wallet.into_word()),
+                Some(id) => format!("{BALANCE_OF_ITEM}{:x}{:064x}", wallet.into_word(), id.0),
+            };
+            ("eth_call", json!([{"to": asset.token, "data": data}, {"blockHash": header.hash}]))
         });
         let calls = Vec::from_iter(calls);
         let results = self.answers::<Bytes>(&calls).await?;

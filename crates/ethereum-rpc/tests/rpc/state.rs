@@ -51,7 +51,11 @@ async fn a_call_on_state_that_is_gone_does_not_pass_for_one_that_the_contract_re
     ] {
         let served = reply.clone();
         let client = Client::new(serve(move |_| Json(served.clone()).into_response()).await);
-        assert_eq!(client.token_balances(&header(), &[(Address::ZERO, Address::ZERO)]).await.ok(), expected, "{reply}");
+        assert_eq!(
+            client.token_balances(&header(), &[(Address::ZERO.into(), Address::ZERO)]).await.ok(),
+            expected,
+            "{reply}"
+        );
     }
 }
 
@@ -80,7 +84,7 @@ async fn a_token_that_gives_no_number_does_not_fail_the_others() {
             Json(request.as_array().map_or_else(|| reply(&request), |all| all.iter().map(&reply).collect()))
                 .into_response()
         });
-        let pairs = [(Address::ZERO, Address::ZERO), (sound, Address::ZERO)];
+        let pairs = [(Address::ZERO.into(), Address::ZERO), (sound.into(), Address::ZERO)];
         let balances = Client::new(url.await).token_balances(&header(), &pairs).await;
         assert_eq!(balances, Ok(vec![None, Some(U256::from(7))]), "{odd}");
     }

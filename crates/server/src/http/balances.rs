@@ -1,6 +1,7 @@
 //! Balances from Ethereum's state, which show what no event does: the native coin, and tokens that rebase.
 
 use super::App;
+use super::admitting::Pass;
 use super::answers::with_stamp;
 use super::error::{ApiError, Result};
 use super::question::Question;
@@ -8,14 +9,14 @@ use super::request::{Caller, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use alloy_primitives::U512;
-use axum::{extract::State, response::Response};
-use corvid::{Address, U256};
+use axum::{Extension, extract::State, response::Response};
+use corvid::{Address, Asset, U256};
 use ethereum::Header;
 use ethereum_rpc::{Client, StateError};
-use holdings::{HoldingsError, Subject};
+use holdings::{Amount, Cursor, HoldingsError, Subject};
 use query::{Bound, Stamp};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -43,40 +44,54 @@ async fn native_balances(State(node): App, caller: Caller, Params(question): Par
 
 /// On Ethereum, the sum of each token's events beside what `balanceOf` gives. That is one endpoint's word, and has no proof.
 #[utoipa::path(get, path = "/v1/balances/tokens", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `on_the_word_of`, and `balances`: `token`, `symbol`, `by_events`, \
-        `balance_of` and `agrees` of each. The last two are null if the contract gives no number."),
+    (status = OK, body = Object, description = "The bound, `on_the_word_of`, `all_agree`, and `balances`: `token`, `symbol`, \
+        `by_events`, `balance_of` and `agrees` of each, and the `token_id` of an ERC-1155 item. `balance_of` and `agrees` \
+        are null if the contract gives no number, and `all_agree` is then false."),
     ApiError,
 ))]
-async fn token_balances(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
-    let Asked { subject, bound, header, wallets } = &Asked::new(&node, &caller, &question).await?;
+async fn token_balances(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(question): Params<Question>,
+) -> Result<Response> {
+    let asked = &Asked::new(&node, &caller, &question).await?;
+    let Asked { bound, wallets, .. } = asked;
     let named = question.asset(&caller, bound.tokens_version)?;
     if named.is_some_and(|asset| asset.token_id.is_some()) {
-        return Err(ApiError::invalid("`balanceOf` says nothing of single items: leave out `token_id`"));
+        return Err(ApiError::invalid("a token's items are compared together: leave out `token_id`"));
     }
-    // A statement also has the tokens whose events add up to nothing, and which may still have a balance.
-    let lines = match named {
-        Some(asset) => node.holdings.statement_of_token(&as_of(bound), subject, 0, asset).await?.lines,
-        None => node.holdings.statement(&as_of(bound), subject, 0).await?.lines,
-    };
-    let fungible = lines.iter().filter(|line| line.token_id.is_none());
-    let mut sums = Vec::from_iter(fungible.map(|line| (line.token, line.closing.to_string())));
-    match named.filter(|_| sums.is_empty()) {
-        // A token's first supply often comes with no event.
-        Some(asset) if lines.is_empty() => sums.push((asset.token, "0".into())),
-        Some(asset) => return Err(ApiError::invalid(format!("{} has items, which are not compared", asset.token))),
-        None => {}
+    let tokens = &asked.by_events(&node, named, &pass).await?;
+    // Which tokens are asked about item by item is known only once an endpoint has answered.
+    let assets = tokens.values().map(|token| 1 + token.items.len());
+    check_size(assets.sum::<usize>().saturating_mul(wallets.len()), "name one token or one wallet")?;
+    let (endpoint, compared) = from_any(&node, |endpoint| asked.compare(endpoint, tokens)).await?;
+    let rows = Vec::from_iter(compared.into_iter().map(|(asset, (by_events, balance_of))| {
+        let by_events = by_events.to_string();
+        let agrees = balance_of.as_ref().map(|it| *it == by_events);
+        let symbol = bound.view.tokens.get(&asset.token, bound.tokens_version).map(|listed| &listed.symbol);
+        let mut row = json!({"token": asset.token, "symbol": symbol, "by_events": by_events, "balance_of": balance_of, "agrees": agrees});
+        if let Some(id) = asset.token_id {
+            row["token_id"] = json!(id);
+        }
+        row
+    }));
+    let all_agree = rows.iter().all(|row| row["agrees"] == true);
+    Ok(with_stamp(bound.stamp(), json!({"on_the_word_of": endpoint, "all_agree": all_agree, "balances": rows})))
+}
+
+/// What one token's events add up to.
+#[derive(Default)]
+struct ByEvents {
+    fungible: Option<Amount>,
+    items: Vec<(Asset, Amount)>,
+}
+
+impl ByEvents {
+    /// What `balanceOf(address)` should give. That of ERC-721 counts a wallet's items.
+    fn whole(&self) -> Amount {
+        self.fungible.unwrap_or_else(|| self.items.iter().fold(Amount::ZERO, |sum, item| sum + item.1))
     }
-    check_size(sums.len().saturating_mul(wallets.len()), "name one token or one wallet")?;
-    let pairs = &Vec::from_iter(sums.iter().flat_map(|(token, _)| wallets.iter().map(|&wallet| (*token, wallet))));
-    let (endpoint, amounts) = from_any(&node, |endpoint| endpoint.token_balances(header, pairs)).await?;
-    let rows = sums.iter().enumerate().map(|(nth, (token, by_events))| {
-        let own: Option<Vec<U256>> = amounts[nth * wallets.len()..][..wallets.len()].iter().copied().collect();
-        let balance_of = own.map(|own| total(&own));
-        let agrees = balance_of.as_ref().map(|it| it == by_events);
-        let symbol = bound.view.tokens.get(token, bound.tokens_version).map(|listed| &listed.symbol);
-        json!({"token": token, "symbol": symbol, "by_events": by_events, "balance_of": balance_of, "agrees": agrees})
-    });
-    Ok(with_stamp(bound.stamp(), json!({"on_the_word_of": endpoint, "balances": Value::from_iter(rows)})))
 }
 
 struct Asked {
@@ -106,6 +121,70 @@ impl Asked {
             }
         };
         Ok(Self { subject, bound, header, wallets: Vec::from_iter(wallets) })
+    }
+
+    /// The token that is `named`, or else each that has a transfer or an unexplained event of these wallets.
+    async fn by_events(&self, node: &Node, named: Option<Asset>, pass: &Pass) -> Result<BTreeMap<Address, ByEvents>> {
+        let (as_of, subject) = (&as_of(&self.bound), &self.subject);
+        // A statement also has the tokens whose events add up to nothing, and which may still have a balance.
+        let (lines, others) = match named {
+            // A token's first supply often comes with no event.
+            Some(asset) => (node.holdings.statement_of_token(as_of, subject, 0, asset).await?.lines, vec![asset.token]),
+            None => {
+                let lists = vec![Cursor::first(as_of, Some(subject.clone()), 0, None)];
+                let unexplained = node.holdings.summarise(as_of, lists, &pass.memory()).await?.by_contract;
+                let tokens = unexplained.into_iter().map(|group| group.token).collect();
+                (node.holdings.statement(as_of, subject, 0).await?.lines, tokens)
+            }
+        };
+        let mut tokens = BTreeMap::from_iter(others.into_iter().map(|token| (token, ByEvents::default())));
+        for line in lines {
+            let token = tokens.entry(line.token).or_default();
+            match line.token_id {
+                Some(_) => token.items.push((line.asset(), line.closing)),
+                None => token.fungible = Some(line.closing),
+            }
+        }
+        Ok(tokens)
+    }
+
+    /// Each asset's amount by its events, and by the endpoint. Items that no `balanceOf(address)` counts are asked for singly.
+    async fn compare(
+        &self,
+        endpoint: &Client,
+        tokens: &BTreeMap<Address, ByEvents>,
+    ) -> std::result::Result<BTreeMap<Asset, (Amount, Option<String>)>, StateError> {
+        let wholes = tokens.iter().map(|(&token, events)| (token.into(), events.whole())).collect();
+        let (mut rows, mut items) = (self.ask(endpoint, wholes).await?, Vec::new());
+        for (&token, events) in tokens.iter().filter(|(_, events)| !events.items.is_empty()) {
+            if events.fungible.is_none() {
+                if rows[&token.into()].1.is_some() {
+                    continue;
+                }
+                rows.remove(&token.into());
+            }
+            items.extend(&events.items);
+        }
+        if !items.is_empty() {
+            rows.extend(self.ask(endpoint, items).await?);
+        }
+        Ok(rows)
+    }
+
+    /// Puts beside each amount the wallets' total by `balanceOf`, if each has one.
+    async fn ask(
+        &self,
+        endpoint: &Client,
+        assets: Vec<(Asset, Amount)>,
+    ) -> std::result::Result<BTreeMap<Asset, (Amount, Option<String>)>, StateError> {
+        let wallets = &self.wallets;
+        let pairs = assets.iter().flat_map(|&(asset, _)| wallets.iter().map(move |&wallet| (asset, wallet)));
+        let amounts = endpoint.token_balances(&self.header, &Vec::from_iter(pairs)).await?;
+        let rows = assets.into_iter().enumerate().map(|(nth, (asset, by_events))| {
+            let own: Option<Vec<U256>> = amounts[nth * wallets.len()..][..wallets.len()].iter().copied().collect();
+            (asset, (by_events, own.map(|own| total(&own))))
+        });
+        Ok(rows.collect())
     }
 }
 
