@@ -23,7 +23,7 @@ pub mod rule;
 mod storage;
 mod types;
 
-pub use client::{Consensus, MAX_COMMAND_BYTES, Member};
+pub use client::{Consensus, MAX_COMMAND_BYTES, Member, REMOVAL_GRACE};
 pub use halt::Halt;
 pub use node::watch::VOUCHES_FOR;
 pub use record::Record;
@@ -69,11 +69,13 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         comparisons: Default::default(),
         owned: Default::default(),
         answered: Default::default(),
+        dispute: Default::default(),
+        is_refused: Default::default(),
         record: record::RecordLog::new(&archive),
         cluster,
         node,
         founders,
-        peers,
+        peers: peers.refusing(routes.revoked()),
     });
     if local.node.roles.ledger {
         local.start_member(Folder::open(&dir)?, routes);
@@ -84,6 +86,11 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     rejoin::conflict::start(local.clone(), routes);
     let looking = local.clone();
     routes.handle(move |call| looking.clone().share_look(call));
+    let told = local.clone();
+    routes.handle(move |dispute: node::dispute::Dispute| {
+        told.look_for_dispute(&dispute.checkpoints());
+        async {}
+    });
     let asked = local.clone();
     routes.handle(move |question: messages::Ask| {
         let local = asked.clone();
@@ -98,6 +105,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     tokio::spawn(vital("finding the leader", consensus.clone().find_leader()));
     tokio::spawn(vital("examining late peers", consensus.clone().examine_late_peers()));
     tokio::spawn(vital("heartbeats", consensus.clone().send_heartbeats()));
+    tokio::spawn(vital("reporting disputes", consensus.clone().report_disputes()));
+    tokio::spawn(vital("refusing removed nodes", consensus.clone().refuse_removed_nodes(routes.revoked())));
     // A node that the ledger refuses stays up, and takes no part.
     let registering = consensus.clone();
     tokio::spawn(vital("registration", async move {

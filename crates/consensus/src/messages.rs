@@ -4,7 +4,7 @@ use crate::halt::Halt;
 use crate::types::{Applied, AppliedState, Ballot, Encoded, MemberId, MemberInfo};
 use ledger::{Generation, Heartbeat, NodeName};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// The wait for a reply to a small message. It is also how long a healed partition can go unnoticed.
 pub const BASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,7 +25,9 @@ pub fn timeout_for(bytes: usize) -> Duration {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Ask {
-    Submit(Encoded),
+    Submit(Encoded, Option<Deadline>),
+    /// For the leader's time.
+    Clock,
     /// For a revision that includes everything committed so far.
     Read,
     /// With the ID of the sender's member, if it has one.
@@ -41,9 +43,17 @@ pub enum Ask {
     ForwardedBeat(Heartbeat),
 }
 
+/// After this time by its own clock, a leader appends another request, which has the same ID and is refused.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deadline {
+    pub time: SystemTime,
+    pub refusal: Encoded,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Applied(Applied),
+    Clock(SystemTime),
     Read(Box<AppliedState>),
     Heard,
     Position(Box<Position>),

@@ -7,8 +7,28 @@
 mod rig;
 mod slow_syncs;
 
-use ledger::{Command, Ledger};
+use corvid::{B256, Chain, Checkpoint};
+use ed25519_dalek::SigningKey;
+use ledger::{Command, Genesis, Ledger};
 use slow_syncs::{HUNG, sync_time};
+use std::path::PathBuf;
+
+/// No sync ends in these folders until it is dropped.
+struct Hanging([PathBuf; 2]);
+
+impl Hanging {
+    fn on(folders: [PathBuf; 2]) -> Self {
+        let folders = folders.map(|folder| folder.canonicalize().unwrap());
+        HUNG.lock().unwrap().extend(folders.clone());
+        Self(folders)
+    }
+}
+
+impl Drop for Hanging {
+    fn drop(&mut self) {
+        HUNG.lock().unwrap().retain(|folder| !self.0.contains(folder));
+    }
+}
 
 #[test]
 fn leaders_are_still_elected_and_commit() {
@@ -56,12 +76,44 @@ fn a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once() {
 fn a_ledger_that_can_commit_nothing_stops_confirming_reads() {
     let cluster = rig::Cluster::running(3);
     let leader = cluster.leader();
-    *HUNG.lock().unwrap() = [1, 2].map(|nth| cluster.dir((leader + nth) % 3).canonicalize().unwrap()).into();
+    let hanging = Hanging::on([1, 2].map(|nth| cluster.dir((leader + nth) % 3)));
     assert_eq!(cluster.try_write(leader), None);
     for n in 0..3 {
         rig::eventually("a read to be refused", || cluster.try_read(n).is_none().then_some(()));
     }
-    HUNG.lock().unwrap().clear();
+    drop(hanging);
     let mark = cluster.write(leader);
     (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
+}
+
+#[test]
+fn no_read_is_confirmed_while_a_dispute_waits_for_its_commit_though_its_finder_dies() {
+    let mut cluster = rig::Cluster::running(3);
+    let finder = cluster.add(false);
+    cluster.start(finder);
+    let key = SigningKey::from_bytes(&[7; 32]);
+    let chain = Chain { id: 1, key: key.verifying_key().to_bytes().into() };
+    let report = |hash| {
+        let checkpoints = vec![Checkpoint::sign(&key, chain.id, 63, B256::repeat_byte(hash))];
+        Command::Settle { checkpoints, cuts: Vec::new() }
+    };
+    let (node, leader) = (cluster.node(finder), cluster.leader());
+    for command in [Command::Found(Genesis { chain, ..Genesis::default() }.into()), report(1)] {
+        rig::eventually("a commit", || node.block_on(node.ledger.submit(command.clone())).ok());
+    }
+    (0..3).for_each(|n| drop(cluster.read(n)));
+
+    let hanging = Hanging::on([1, 2].map(|nth| cluster.dir((leader + nth) % 3)));
+    let (ledger, rival) = (node.ledger.clone(), report(2));
+    node.runtime.spawn(async move { ledger.submit(rival).await });
+    let refusal = |n: usize| cluster.node(n).block_on(cluster.node(n).ledger.confirmed_view()).err();
+    // A leader that can commit nothing stops confirming reads too, much later and for another reason.
+    for n in [finder, 0, 1, 2] {
+        let first = rig::eventually("a read to be refused", || refusal(n));
+        assert!(first.to_string().contains("two signed checkpoints conflict"), "{first}");
+    }
+    cluster.kill(finder);
+    assert!(cluster.try_read(leader).is_none());
+    drop(hanging);
+    (0..3).for_each(|n| assert!(cluster.read(n).log.conflict.is_some()));
 }

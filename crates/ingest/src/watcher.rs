@@ -10,7 +10,7 @@ use ledger::{Command, IngestLog, State};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Blocks up to which a step is short: every checkpoint in it is reported, and so ends a range.
 const SHORT_STEP: u64 = 8 * CHECKPOINT_INTERVAL;
@@ -64,7 +64,7 @@ impl Watcher {
                 continue;
             };
             let log = self.ingest.ledger.view().log.clone();
-            if self.report(endpoint, newest).await.is_none() {
+            if self.vigilantly(endpoint, self.report(endpoint, newest)).await.is_none() {
                 self.ingest.source.note_tip(endpoint, None);
                 continue;
             }
@@ -77,7 +77,7 @@ impl Watcher {
             if is_sweep {
                 (signed_end, swept) = (missing.first().copied().unwrap_or(log.frontier), Instant::now());
             }
-            self.report_late(endpoint, missing).await;
+            self.vigilantly(endpoint, self.report_late(endpoint, missing)).await;
             let is_new = compared.replace((newest, log.conflict)) != compared;
             // W may have moved since an agreement. And behind a load balancer, another node may answer this time.
             if is_new || is_sweep || retry_at.is_some_and(|at| at <= Instant::now()) {
@@ -85,6 +85,25 @@ impl Watcher {
                 let is_agreed = self.ingest.is_agreed_with(endpoint, newest, &log, attempts).await;
                 retry_at = (!is_agreed).then(|| Instant::now() + COMPARISON_REST);
             }
+        }
+    }
+
+    /// Awaits a `report`. If its commit is slow, the endpoint's history is compared meanwhile, so that no dispute waits for it.
+    async fn vigilantly<T>(&self, endpoint: usize, report: impl Future<Output = T>) -> T {
+        let comparing = async {
+            for attempt in 0.. {
+                sleep(COMPARISON_REST).await;
+                let notice = self.ingest.source.notices(endpoint).next().await.flatten();
+                if let Some(newest) = notice.and_then(|notice| notice.signed) {
+                    let log = self.ingest.ledger.view().log.clone();
+                    self.ingest.is_agreed_with(endpoint, newest, &log, attempt).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reported = report => reported,
+            () = comparing => unreachable!("it has no end"),
         }
     }
 

@@ -95,6 +95,9 @@ pub struct Basis {
     pub token_hash: Option<B256>,
     /// The versions that were taken because they were the newest. They must still be.
     pub newest: Vec<Version>,
+    /// A digest of who asked for what. No request with another can use the ID, or is given its receipt.
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    pub request: Option<B256>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,8 +141,9 @@ impl Command {
         if let Self::Admin(change) = self { &change.subjects } else { &[] }
     }
 
-    pub(crate) fn change_id(&self) -> Option<ChangeId> {
-        if let Self::Admin(change) = self { change.basis.id } else { None }
+    /// With the digest of its request.
+    pub(crate) fn change_id(&self) -> Option<(ChangeId, Option<B256>)> {
+        if let Self::Admin(change) = self { Some((change.basis.id?, change.basis.request)) } else { None }
     }
 
     /// What stands for it if it changes nothing. That has the same outcome, and needs no rows kept while it waits.
@@ -187,9 +191,16 @@ impl State {
         let AdminChange { admin, checked_at, subjects, mut command, basis } = *change;
         // An attempt is overtaken by an earlier one of its own, whichever revision it names.
         let receipt = basis.id.and_then(|id| self.receipt(id));
+        require!(
+            receipt.is_none_or(|receipt| receipt.is_of(basis.request)),
+            "another change has had this ID, so this one was not made: draw a new ID for each change"
+        );
         let checked_at = receipt.map_or(checked_at, |receipt| checked_at.min(receipt.before));
-        let is_newer = |subject: &Subject| self.has_changed(subject, checked_at);
-        let overtaken = subjects.iter().find(|subject| is_newer(subject)).cloned();
+        // A change that waits for the archive must hold up neither a revocation nor the admin whom it is about.
+        let is_newer = |subject: &Subject| self.last_changes.0.get(subject).is_some_and(|&last| last > checked_at);
+        let passes = self.rules.holds_back_rights() && self.access.is_revoked_by(&command);
+        let is_in_the_way = |it: &&Subject| if passes { is_newer(it) } else { self.has_changed(it, checked_at) };
+        let overtaken = subjects.iter().find(is_in_the_way).cloned();
         // One who has signed in is an admin by way of a group.
         let by_group = Some(Subject::SignIn).filter(|it| !self.access.users.contains_key(&admin) && is_newer(it));
         let is_repeat = (overtaken.is_some() || by_group.is_some()) && self.will_be_in_force(&subjects, &command);
@@ -249,7 +260,8 @@ impl State {
             }
             Command::ClosePeriod(period) => self.periods.clone().close(*period.clone())?,
             Command::PutUser(user) => {
-                let holder = self.access.listed_holder(user.token_hash);
+                let access = self.coming_access();
+                let holder = access.listed_holder(user.token_hash);
                 require!(holder.is_none_or(|holder| holder.name == user.name), "a token is one user's alone");
             }
             _ => {}
@@ -284,6 +296,8 @@ impl State {
 
     /// Whether `command` would change nothing in this state.
     fn is_in_force(&self, command: &Command) -> bool {
+        let is_signed_out =
+            |name| self.access.sessions.people.values().all(|session| !self.rules.is_one_name(&session.name, name));
         match command {
             Command::ImportFunds(funds) => self.funds.clone().import(funds.clone()) == self.funds.version,
             Command::ImportStagedFunds(import) => {
@@ -298,8 +312,9 @@ impl State {
             Command::SetDraining { node, draining } => self.nodes.get(node).is_some_and(|it| it.draining == *draining),
             Command::RemoveNode { node, .. } => self.nodes.is_removed(node),
             Command::Sessions(SessionChange::Configure(sign_in)) => self.access.sign_in == *sign_in,
-            Command::Sessions(SessionChange::SignOut(name)) => {
-                self.access.sessions.people.values().all(|session| !self.rules.is_one_name(&session.name, name))
+            Command::Sessions(SessionChange::SignOut(name)) => is_signed_out(name),
+            Command::Sessions(SessionChange::SignOutAt(name, time)) => {
+                is_signed_out(name) && self.access.sessions.voids(name, *time)
             }
             Command::Noop => true,
             _ => false,

@@ -127,6 +127,9 @@ pub enum Command {
     ClosePeriod(Box<crate::Period>),
     Sessions(crate::SessionChange),
     RemoveFund(String),
+    /// A leader appends this under the ID of a request that has missed its deadline. If that request was applied in time,
+    /// its result stands.
+    Refuse(Refusal),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

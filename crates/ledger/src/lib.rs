@@ -39,6 +39,7 @@ mod receipts;
 mod record;
 mod removal;
 mod restore;
+mod rights;
 mod salvage;
 mod segment;
 mod sessions;

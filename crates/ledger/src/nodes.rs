@@ -137,6 +137,10 @@ impl Nodes {
         self.removed.contains(name)
     }
 
+    pub fn removed(&self) -> impl Iterator<Item = &NodeName> {
+        self.removed.iter()
+    }
+
     pub fn is_up(&self, name: &NodeName) -> bool {
         self.get(name).is_some_and(|node| node.health.up)
     }

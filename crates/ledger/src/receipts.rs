@@ -1,6 +1,7 @@
 //! Which of the admins' changes were made lately, for a sender whose reply was lost.
 
 use crate::{DecoderVersion, FundsVersion, Revision, State};
+use corvid::B256;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,16 @@ pub struct Receipt {
     pub funds: FundsVersion,
     /// Likewise, if it changes the ABIs.
     pub decoder: DecoderVersion,
+    /// See [`crate::Basis::request`].
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    request: Option<B256>,
+}
+
+impl Receipt {
+    /// Whether the request with this digest is an attempt at the receipt's change. One of 0.6.0 has only its ID to go by.
+    pub fn is_of(&self, request: Option<B256>) -> bool {
+        self.request.is_none() || self.request == request
+    }
 }
 
 /// Oldest first.
@@ -38,10 +49,10 @@ impl State {
     }
 
     /// Notes that the request being applied is the change `id`, and was given the state `found`.
-    pub(crate) fn note_receipt(&mut self, id: ChangeId, found: &State) {
+    pub(crate) fn note_receipt(&mut self, (id, request): (ChangeId, Option<B256>), found: &State) {
         if self.receipt(id).is_none() {
             let (funds, decoder) = (found.funds.version, found.decoders.newest());
-            self.receipts.0.push_back(Receipt { id, before: Revision(self.revision.0 - 1), funds, decoder });
+            self.receipts.0.push_back(Receipt { id, before: Revision(self.revision.0 - 1), funds, decoder, request });
         }
         if self.receipts.0.len() > MOST_RECEIPTS {
             self.receipts.0.pop_front();

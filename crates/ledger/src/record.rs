@@ -1,14 +1,15 @@
 //! How far the ledger is recorded in the archive, and what waits for that.
 //!
 //! The record holds the ledger's requests in numbered entries. The leader commits a [`RecordStep::Cut`], appends the
-//! requests through it, and commits [`RecordStep::Recorded`]. Only that step moves W, activates a decoder or makes a
-//! version, so no state shows one that the record could not give again. Users, nodes and disputes change at their commit.
+//! requests through it, and commits [`RecordStep::Recorded`]. Only that step moves W, activates a decoder, makes a
+//! version or gives a right, so no state shows one that the record could not give again. Revocations, changes of nodes and
+//! disputes take effect at their commit.
 //!
 //! A state that has begun no generation has no record, and holds nothing back. So the logs of 0.4.0 replay as they ran.
 
 use crate::command::require;
 use crate::stored::guarded;
-use crate::{Command, DecoderVersion, NodeName, Outcome, Refusal, Revision, State, Subject, Watermark};
+use crate::{Command, DecoderVersion, NodeName, Outcome, Refusal, Revision, SessionChange, State, Subject, Watermark};
 use corvid::{B256, Height};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
@@ -128,15 +129,15 @@ impl Command {
     pub fn awaits_record(&self) -> bool {
         let is_founding = matches!(self, Self::Found(_) | Self::FoundInParts(_));
         let is_of_nodes = matches!(self, Self::SetDraining { .. } | Self::RemoveNode { .. });
-        let is_of_users =
-            matches!(self, Self::PutUser(_) | Self::RemoveUser(_) | Self::Sessions(crate::SessionChange::Close(_)));
+        let is_sign_out = matches!(self, Self::Sessions(SessionChange::Close(_) | SessionChange::Void(_)));
         // A restore is refused until the record has this.
         let ends_mending = matches!(self, Self::ReportArchive(crate::ArchiveReport::QueryLogPutBack(_)));
         matches!(self, Self::Admin(_))
             || ends_mending
             || is_founding
             || is_of_nodes
-            || is_of_users
+            || is_sign_out
+            || self.changes_rights()
             || self.is_held_back()
     }
 }
@@ -188,6 +189,15 @@ impl Recording {
         }
     }
 
+    /// Replaces the held commands for which `rewrite` gives another.
+    pub(crate) fn rewrite_held(&mut self, rewrite: impl Fn(&Command) -> Option<Command>) {
+        for (command, _) in self.waiting.iter_mut().filter_map(|waiting| waiting.held.as_mut()) {
+            if let Some(rewritten) = rewrite(command) {
+                *command = rewritten.into();
+            }
+        }
+    }
+
     /// The commands that are held back, in order, with their subjects.
     pub(crate) fn held(&self) -> impl Iterator<Item = (&Command, &[Subject])> {
         self.waiting
@@ -230,16 +240,22 @@ impl State {
         }
     }
 
-    /// Returns an admitted command, unless it takes effect only once it is recorded.
-    pub(crate) fn hold_back(&mut self, id: u128, command: Command, subjects: Vec<Subject>) -> Option<Command> {
-        if !self.record.has_begun() || !command.is_held_back() {
-            return Some(command);
+    /// Keeps what takes effect only once an admitted command is recorded, and returns what is to be done now.
+    pub(crate) fn hold_back(&mut self, id: u128, command: Command, subjects: Vec<Subject>) -> Result<Command, Refusal> {
+        let (due, is_held) = match &command {
+            _ if !self.record.has_begun() => return Ok(command),
+            it if it.changes_rights() && self.rules.holds_back_rights() => self.split_change_of_rights(it)?,
+            it if it.is_held_back() => (Command::Noop, true),
+            _ => return Ok(command),
+        };
+        if !is_held {
+            return Ok(due);
         }
         if !self.rules.serialises_changes() {
             self.last_changes.set(&subjects, Revision(u64::MAX));
         }
         self.record.waiting.push_back(Waiting { revision: self.revision, id, held: Some((command.into(), subjects)) });
-        None
+        Ok(due)
     }
 
     pub(crate) fn take_step(&mut self, id: u128, step: RecordStep) -> Result<(), Refusal> {

@@ -4,7 +4,7 @@
 //! recent, so nothing has to happen for a disabled person to lose it.
 //!
 //! A node may be paused between any check and its commit. So a sign-in names the revision at which it began, a renewal
-//! names its claim, and the ledger is told when an admin's session lapses.
+//! names its claim, and an admin's change has the end of that admin's access as its deadline.
 
 use crate::command::require;
 use crate::stored::Rules;
@@ -41,7 +41,7 @@ pub struct Session {
     /// When the person signed in. 0.5.0 did not keep it.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub opened: Option<Timestamp>,
-    /// Whether a node has found `confirmed` too old. No change of this person's is then committed.
+    /// Whether a node has reported `confirmed` as too old, as 0.6.0 did. No change of this person's is then committed.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub has_lapsed: bool,
     /// Set if its token is the provider's own.
@@ -81,7 +81,7 @@ impl Session {
     }
 
     /// Whether the provider's word is too old at `now`, and the ledger has not been told.
-    pub fn lapses(&self, sign_in: &SignIn, now: Timestamp) -> bool {
+    fn lapses(&self, sign_in: &SignIn, now: Timestamp) -> bool {
         !self.has_lapsed && now.duration_since(self.confirmed) >= sign_in.revocation_time()
     }
 
@@ -130,6 +130,10 @@ pub struct Sessions {
     /// When each access token expires that was signed out, by [`AccessToken::claims_hash`]. It would otherwise open a new session.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub signed_out: OrdMap<B256, Timestamp>,
+    /// When an admin last signed each name out, in lower case. No access token that was issued by then opens a session.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub void_until: OrdMap<String, Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,6 +162,10 @@ pub enum SessionChange {
     Conclude(Vec<Renewal>),
     /// A node's word of the time. Those of these tokens that have expired by then end, and sessions that have lapsed are marked.
     Expire(Vec<B256>, Timestamp),
+    /// Ends every session of a person, and voids the access tokens that were issued to them by this time.
+    SignOutAt(String, Timestamp),
+    /// Its holder gives an access token up, whether or not it has a session now.
+    Void(AccessToken),
 }
 
 impl Access {
@@ -174,6 +182,12 @@ impl Access {
         };
         let Rights { role, funds } = sign_in.rights_of(&session.groups).filter(|_| now.is_none_or(holds))?;
         Some(User { name: session.name.clone(), role, funds, token_hash })
+    }
+
+    /// When the holder of a session's token loses access, unless the session is renewed first.
+    pub fn deadline(&self, token_hash: B256) -> Option<Timestamp> {
+        let (session, sign_in) = (self.sessions.people.get(&token_hash)?, self.sign_in.as_ref()?);
+        Some(session.expires.min(session.confirmed + sign_in.revocation_time()))
     }
 
     /// What to tell the sender of a token that [`Self::authenticate`] refuses.
@@ -214,8 +228,10 @@ impl Access {
         let Some(settings) = self.sign_in.as_ref().filter(|it| it.identity() == identity) else {
             return Err(Refusal::Invalid("the settings of sign-in have changed: sign in again".into()));
         };
-        let is_signed_out =
-            session.access_token.is_some_and(|it| self.sessions.signed_out.contains_key(&it.claims_hash));
+        let is_signed_out = session.access_token.is_some_and(|token| {
+            self.sessions.signed_out.contains_key(&token.claims_hash)
+                || self.sessions.voids(&session.name, session.confirmed)
+        });
         require!(!is_signed_out, "the token has been signed out: get a new one");
         let name = &session.name;
         let is_taken = self.users.keys().any(|user| rules.is_one_name(user, name));
@@ -297,6 +313,15 @@ impl State {
             SessionChange::SignOut(name) => {
                 sessions.sign_out(sessions.tokens_where(|it| rules.is_one_name(&it.name, &name)))
             }
+            SessionChange::SignOutAt(name, time) => {
+                sessions.sign_out(sessions.tokens_where(|it| User::is_one_name(&it.name, &name)));
+                let until = sessions.void_until.entry(name.to_lowercase()).or_insert(time);
+                *until = time.max(*until);
+            }
+            SessionChange::Void(AccessToken { claims_hash, expires }) => {
+                sessions.end_where(|it| it.access_token.is_some_and(|token| token.claims_hash == claims_hash));
+                sessions.signed_out.insert(claims_hash, expires);
+            }
             SessionChange::Conclude(renewals) => renewals.into_iter().for_each(|renewal| self.access.conclude(renewal)),
             SessionChange::Expire(token_hashes, now) => self.access.expire(token_hashes, now),
         }
@@ -321,13 +346,18 @@ impl Sessions {
         of_person.or_else(|| self.short_lived.get(token_hash).map(|token| token.expires))
     }
 
+    /// Whether an admin has voided the access tokens that were `issued` to `name` at that time.
+    pub(crate) fn voids(&self, name: &str, issued: Timestamp) -> bool {
+        self.void_until.get(&name.to_lowercase()).is_some_and(|&until| issued <= until)
+    }
+
     pub(crate) fn end_where(&mut self, is_ended: impl Fn(&Session) -> bool) {
         self.end(self.tokens_where(is_ended));
     }
 
     /// What a restore keeps.
     pub(crate) fn all_ended(&self) -> Self {
-        Self { signed_out: self.signed_out.clone(), ..Self::default() }
+        Self { signed_out: self.signed_out.clone(), void_until: self.void_until.clone(), ..Self::default() }
     }
 
     fn tokens_where(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<B256> {

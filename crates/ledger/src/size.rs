@@ -182,7 +182,7 @@ impl State {
             Command::PutUser(User { name, .. }) | Command::RemoveUser(name) => {
                 (name.as_str(), self.access.users.contains_key(name))
             }
-            Command::Sessions(SessionChange::SignOut(name)) => {
+            Command::Sessions(SessionChange::SignOut(name) | SessionChange::SignOutAt(name, _)) => {
                 (name.as_str(), self.access.sessions.people.values().any(|it| User::is_one_name(&it.name, name)))
             }
             Command::RemoveFund(name) => (name.as_str(), self.funds.has_had(name)),

@@ -112,12 +112,15 @@ impl State {
         let Request { id, command } = request;
         let (awaits_record, subjects) = (command.awaits_record(), command.subjects().to_vec());
         let change_id = command.change_id();
-        let admitted = self.admit(command).map(|command| self.hold_back(id, command, subjects));
-        if awaits_record && admitted.is_ok() {
-            self.await_record(id);
-        }
+        let due = self.admit(command).and_then(|command| {
+            let due = self.hold_back(id, command, subjects);
+            if awaits_record {
+                self.await_record(id);
+            }
+            due
+        });
         let mut next = self.clone();
-        let result = admitted.and_then(|command| command.map_or(Ok(Outcome::Done), |it| next.execute(id, it)));
+        let result = due.and_then(|command| next.execute(id, command));
         match &result {
             Ok(_) => {
                 change_id.into_iter().for_each(|change| next.note_receipt(change, self));
@@ -199,6 +202,13 @@ impl State {
         checkpoint.end() >= self.log.frontier + TIP_PATIENCE * CHECKPOINT_INTERVAL
     }
 
+    /// The conflict that reporting `checkpoints` would reveal, unless one as low is known.
+    pub fn dispute_in(&self, checkpoints: &[Checkpoint]) -> Option<crate::Conflict> {
+        let (chain, mut log) = (self.chain?, self.log.clone());
+        checkpoints.iter().try_for_each(|&checkpoint| log.note_checkpoint(&chain, checkpoint)).ok()?;
+        log.conflict.filter(|_| log.conflict != self.log.conflict)
+    }
+
     pub(crate) fn founded_chain(&self) -> Result<Chain, Refusal> {
         self.chain.ok_or_else(|| Refusal::Invalid("the ledger is not founded yet".into()))
     }
@@ -276,6 +286,7 @@ impl State {
             Command::AcceptLoss(millisecond) => self.accept_loss(millisecond),
             Command::Record(step) => self.take_step(id, step)?,
             Command::ReportArchive(report) => self.take_report(report),
+            Command::Refuse(refusal) => return Err(refusal),
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)

@@ -7,6 +7,7 @@
 use crate::credentials::PEER_NAME;
 use crate::handshakes::Handshakes;
 use crate::pool::Pool;
+use crate::revoked::{Revoked, peer_name};
 use crate::shares::{Place, Shares};
 use crate::socket::{BATCH_BYTES, Socket};
 use crate::wire::{self, Frame, Kind};
@@ -77,6 +78,7 @@ pub struct Peers {
     idle: Arc<Pool<Connection>>,
     handshakes: Arc<Handshakes>,
     shares: Option<Arc<Shares>>,
+    revoked: Revoked,
 }
 
 impl Peers {
@@ -90,7 +92,13 @@ impl Peers {
             idle: Pool::new(),
             handshakes: Arc::default(),
             shares: None,
+            revoked: Revoked::default(),
         })
+    }
+
+    /// Makes no connection to one of these nodes, at whichever address it answers.
+    pub fn refusing(self, revoked: Revoked) -> Self {
+        Self { revoked, ..self }
     }
 
     /// Keeps about so many connections in all, for which further calls wait.
@@ -206,8 +214,14 @@ impl Peers {
         if let Some(shares) = &self.shares {
             self.idle.trim(address, shares.free(address));
         }
-        let (connector, peer) = (self.connector.clone(), address.to_owned());
-        let connecting = Box::pin(async move { connect(&connector, &peer).await });
+        let (connector, revoked, peer) = (self.connector.clone(), self.revoked.clone(), address.to_owned());
+        let connecting = Box::pin(async move {
+            let connection = connect(&connector, &peer).await?;
+            match peer_name(connection.get_ref().1).filter(|name| revoked.has(name)) {
+                Some(name) => Err(io::Error::other(format!("that address leads to {name}, which has been removed"))),
+                None => Ok(connection),
+            }
+        });
         let mut connection = Box::pin(self.handshakes.connection(&self.idle, address, connecting)).await?;
         let frame = exchange(&mut connection, request, body, signs).await?;
         Ok((connection, frame))

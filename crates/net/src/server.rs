@@ -4,6 +4,7 @@
 //! with one kind of call delay no other kind.
 
 use crate::progress::{Progress, STEP_BYTES};
+use crate::revoked::{REVOKED, Revoked, peer_name};
 use crate::socket::{BATCH_BYTES, Socket};
 use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL};
@@ -37,6 +38,7 @@ pub struct Routes {
     routes: HashMap<&'static str, Route>,
     /// Where the routes that are being added will run, if not on the current runtime.
     runtimes: Option<Vec<Handle>>,
+    revoked: Revoked,
 }
 
 struct Route {
@@ -60,6 +62,11 @@ impl Routes {
     /// They refuse the calls that name another node.
     pub fn of(node: &str) -> Self {
         Self { node: Some(node.into()), ..Self::default() }
+    }
+
+    /// The nodes whose calls they refuse.
+    pub fn revoked(&self) -> Revoked {
+        self.revoked.clone()
     }
 
     /// The routes that `add` adds are answered on `threads`.
@@ -112,7 +119,8 @@ impl Routes {
         config.send_tls13_tickets = 0;
         wire::prepare(&listener).map_err(CredentialsError::Listener)?;
         let tasks = Server(Arc::new(Mutex::new(Some(JoinSet::new()))));
-        let serving = Arc::new(Serving { node: self.node, routes: self.routes, tasks: Server(tasks.0.clone()) });
+        let Self { node, routes, revoked, .. } = self;
+        let serving = Arc::new(Serving { node, routes, revoked, tasks: Server(tasks.0.clone()) });
         let accepting = serving.accept(listener, TlsAcceptor::from(Arc::new(config)));
         tasks.spawn(&Handle::current(), supervisor::vital("accepting peers", accepting).map(Ok).boxed());
         Ok(tasks)
@@ -129,6 +137,7 @@ impl Routes {
 struct Serving {
     node: Option<String>,
     routes: HashMap<&'static str, Route>,
+    revoked: Revoked,
     tasks: Server,
 }
 
@@ -149,22 +158,32 @@ impl Serving {
 
     async fn greet(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
         let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream.into())).await??;
-        let request = next_request(&mut connection).await?;
-        self.serve(connection, request).await
+        let (caller, request) = (peer_name(connection.get_ref().1), next_request(&mut connection).await?);
+        match caller.unwrap_or_default() {
+            caller if self.revoked.has(&caller) => Frame::refusal(REVOKED.into()).send(&mut connection).await,
+            caller => self.serve(caller.into(), connection, request).await,
+        }
     }
 
-    /// Answers `request` and those that follow it, until one is for another runtime.
-    fn serve(self: Arc<Self>, mut connection: TlsStream<Socket>, mut request: Vec<u8>) -> Task {
+    /// Answers `request` and those that follow it, until one is for another runtime or the `caller` is revoked.
+    fn serve(self: Arc<Self>, caller: Arc<str>, mut connection: TlsStream<Socket>, mut request: Vec<u8>) -> Task {
         Box::pin(async move {
-            loop {
-                let (name, ..) = parse(&request)?;
-                if let Some(runtime) = self.routes.get(name).and_then(Route::elsewhere) {
-                    wire::move_to(&mut connection.get_mut().0.stream, runtime)?;
-                    self.tasks.spawn(runtime, self.clone().serve(connection, request));
-                    return Ok(());
+            let answering = async {
+                loop {
+                    let (name, ..) = parse(&request)?;
+                    if let Some(runtime) = self.routes.get(name).and_then(Route::elsewhere) {
+                        wire::move_to(&mut connection.get_mut().0.stream, runtime)?;
+                        self.tasks.spawn(runtime, self.clone().serve(caller.clone(), connection, request));
+                        return Ok(());
+                    }
+                    self.answer(&mut connection, request).await?;
+                    request = next_request(&mut connection).await?;
                 }
-                self.answer(&mut connection, request).await?;
-                request = next_request(&mut connection).await?;
+            };
+            tokio::select! {
+                biased;
+                () = self.revoked.until_it_has(&caller) => Err(io::ErrorKind::PermissionDenied.into()),
+                ended = answering => ended,
             }
         })
     }

@@ -244,3 +244,23 @@ fn a_certificate_is_for_its_host_with_or_without_a_final_dot() {
     let hosts = ["example.test.", "example.test", "other.test."];
     assert_eq!(hosts.map(|host| credentials.is_for(host).unwrap()), [true, true, false]);
 }
+
+#[tokio::test]
+async fn a_revoked_certificate_neither_calls_nor_answers() {
+    let authority = Authority::generate().unwrap();
+    let [stayer, leaver] = ["n1", "zürich-2"].map(|name| authority.issue(name, &[]).unwrap());
+    let mut routes = doubler();
+    routes.handle_stream(|Other| stream::iter([7]).chain(stream::pending()));
+    let revoked = routes.revoked();
+    let ((_, of_stayer), (_, of_leaver)) = (serve(routes, &stayer).await, serve(doubler(), &leaver).await);
+    let [stayer, leaver] = [stayer, leaver].map(|it| Peers::new(&it).unwrap());
+    let mut feed = leaver.stream(&of_stayer, &Other, PATIENCE);
+    assert_eq!((feed.next().await, leaver.call(&of_stayer, &Double(1), PATIENCE).await), (Some(Ok(7)), Ok(2)));
+
+    revoked.set(["zürich-2".into()].into());
+    assert!(matches!(feed.next().await, Some(Err(CallError::Unreachable { .. }))));
+    assert_eq!(leaver.call(&of_stayer, &Double(1), PATIENCE).await, Err(CallError::Invalid(net::REVOKED.into())));
+    let stayer = stayer.refusing(revoked);
+    assert!(stayer.call(&of_leaver, &Double(1), PATIENCE).await.is_err_and(|it| it.to_string().contains("removed")));
+    assert_eq!(stayer.call(&of_stayer, &Double(2), PATIENCE).await, Ok(4));
+}

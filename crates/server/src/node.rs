@@ -133,7 +133,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
 
     let mut routes = Routes::of(&config.name);
     let ledger = within(control, || start_ledger(&config, archive.clone(), Peers::new(&credentials)?, &mut routes))?;
-    let peers = Peers::new(&credentials)?.limited_to(peer_connections()?);
+    let peers = Peers::new(&credentials)?.limited_to(peer_connections()?).refusing(routes.revoked());
     let node = Arc::new(start(&config, workers, ledger, peers, archive, &mut routes)?);
     within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");

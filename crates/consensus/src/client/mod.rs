@@ -1,13 +1,16 @@
 //! Every node as a client of the members.
 
 mod detour;
+mod disputes;
 pub mod hail;
 mod inquiry;
 mod reads;
+mod removed;
 mod requests;
 mod slow_peers;
 mod stall;
 
+pub use removed::REMOVAL_GRACE;
 pub use requests::MAX_COMMAND_BYTES;
 
 use crate::halt::Halt;

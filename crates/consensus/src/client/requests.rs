@@ -3,13 +3,14 @@
 use crate::client::Consensus;
 use crate::client::detour::ForwardedBeats;
 use crate::client::reads::Confirmed;
-use crate::messages::{Answer, Ask, READ_PATIENCE, SUBMIT_PATIENCE, timeout_for};
+use crate::messages::{Answer, Ask, Deadline, READ_PATIENCE, SUBMIT_PATIENCE, timeout_for};
 use crate::types::Encoded;
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
-use net::Transfer;
+use net::{CallError, Transfer};
 use std::sync::atomic::Ordering;
-use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{collections::BTreeMap, future::ready, sync::Arc};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -40,11 +41,33 @@ const UNRECORDED: &str =
     "the change is committed, and waits to be recorded in the archive. It is made once that is done";
 const UNRECORDED_REFUSAL: &str = "the change is refused, for a reason that the archive may not have yet";
 
-#[async_trait]
-impl Ledger for Consensus {
-    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+impl Consensus {
+    /// Like [`Ledger::submit`], but gives `refusal` unless the command reaches a leader before `deadline`.
+    ///
+    /// This node may be paused at any point, so the leader is the judge. It is told the time on its own clock.
+    pub async fn submit_before(
+        &self,
+        deadline: SystemTime,
+        command: Command,
+        refusal: Refusal,
+    ) -> Result<Outcome, LedgerError> {
+        let Ok(Answer::Clock(leaders)) = timeout(SUBMIT_PATIENCE, self.ask_leader(Ask::Clock, timeout_for(0))).await
+        else {
+            return Err(self.unavailable());
+        };
+        let Ok(left) = deadline.duration_since(SystemTime::now()) else { return Err(refusal.into()) };
+        self.send_request(command, Some((leaders + left, refusal))).await
+    }
+
+    pub(crate) async fn send_request(
+        &self,
+        command: Command,
+        deadline: Option<(SystemTime, Refusal)>,
+    ) -> Result<Outcome, LedgerError> {
         let (id, awaits_record) = (rand::random(), command.awaits_record());
-        let request = Encoded(Request { id, command }.encode().into());
+        let encode = |command| Encoded(Request { id, command }.encode().into());
+        let request = encode(command);
+        let deadline = deadline.map(|(time, refusal)| Deadline { time, refusal: encode(Command::Refuse(refusal)) });
         let bytes = request.0.len();
         if bytes > MAX_COMMAND_BYTES {
             return Err(Refusal::TooLarge { bytes, most: MAX_COMMAND_BYTES }.into());
@@ -52,7 +75,8 @@ impl Ledger for Consensus {
         let (mut committed, transfer) = (None, Transfer::default());
         let applied = async {
             loop {
-                let answer = self.send_to_leader(Ask::Submit(request.clone()), &transfer, timeout_for(bytes)).await;
+                let ask = Ask::Submit(request.clone(), deadline.clone());
+                let answer = self.send_to_leader(ask, &transfer, timeout_for(bytes)).await;
                 let Answer::Applied((result, revision)) = answer else {
                     unreachable!("a request is answered with a result")
                 };
@@ -73,6 +97,16 @@ impl Ledger for Consensus {
             None => Err(self.unavailable()),
         }
     }
+}
+
+#[async_trait]
+impl Ledger for Consensus {
+    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+        if let Command::Settle { checkpoints, .. } = &command {
+            self.local.look_for_dispute(checkpoints);
+        }
+        self.send_request(command, None).await
+    }
 
     fn view(&self) -> View {
         self.local.replica.view()
@@ -82,9 +116,10 @@ impl Ledger for Consensus {
         let confirmed = async {
             loop {
                 let Confirmed { generation, revision, recorded } = self.confirm_read().await?;
+                let awaits_dispute = self.local.awaits_dispute();
                 let view = self.local.replica.demand(revision).await;
                 // A view of another generation is either later, or of a history that was lost.
-                if view.record.generation == generation {
+                if view.record.generation == generation && !awaits_dispute {
                     if view.record.head.number >= recorded.number {
                         return Some(view);
                     }
@@ -152,6 +187,8 @@ impl Consensus {
     fn unavailable(&self) -> LedgerError {
         LedgerError::Unavailable(match (self.halt(), self.leader()) {
             (Some(halt), _) => halt.to_string(),
+            _ if self.local.is_refused.load(Ordering::Relaxed) => format!("{}: stop it", net::REVOKED),
+            _ if self.local.awaits_dispute() => "two signed checkpoints conflict, and that is not committed yet".into(),
             (None, Some(_)) if let Some(problem) = self.local.record.problem() => {
                 format!("too few of its voters answer to do without the archive, and {problem}")
             }
@@ -216,7 +253,13 @@ impl Consensus {
             local.answer(ask.clone()).await
         } else {
             let patience = SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES);
-            local.peers.transfer(address, ask, &[], transfer, patience).await.ok()?
+            let reply = local.peers.transfer(address, ask, &[], transfer, patience).await;
+            if matches!(&reply, Err(CallError::Invalid(why)) if why == net::REVOKED)
+                && !local.is_refused.swap(true, Ordering::Relaxed)
+            {
+                tracing::error!("{} was removed: join under a new name", local.node.name);
+            }
+            reply.ok()?
         };
         let answer = reply.map_err(|halt| local.alarm.raise(halt)).ok()?;
         match answer {
@@ -225,7 +268,10 @@ impl Consensus {
                 return None;
             }
             Answer::Position(_) | Answer::Problem(_) => {}
-            _ => local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address)),
+            _ => {
+                local.is_refused.store(false, Ordering::Relaxed);
+                local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address));
+            }
         }
         Some(answer)
     }

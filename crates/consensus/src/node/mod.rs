@@ -1,5 +1,6 @@
 //! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
+pub mod dispute;
 pub mod finder;
 pub mod incoming;
 pub mod one_archive;
@@ -57,6 +58,10 @@ pub struct LocalNode {
     pub owned: Mutex<Option<Moment>>,
     /// The number of the last roll call that it has answered.
     pub answered: Mutex<bytes::Bytes>,
+    /// The lowest that it knows of, until that is committed.
+    pub dispute: tokio::sync::watch::Sender<Option<dispute::Dispute>>,
+    /// Whether a member has refused its keys, and no leader has answered it since.
+    pub is_refused: AtomicBool,
 }
 
 pub enum Phase {

@@ -9,7 +9,8 @@ use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
 use std::collections::BTreeMap;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 /// A leader that no quorum has answered for this long resigns. If only the answers are lost, its calls would otherwise
@@ -18,7 +19,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
 
 /// A leader that has committed none of its entries for this long confirms no reads. Voters answer its heartbeats even
-/// while their disks hang, and what waits may be a dispute, which withdraws blocks that are certified.
+/// while their disks hang, and a dispute that no node has recognised may be among what waits.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 const STUCK: &str = "it leads the ledger and can commit nothing: too few voters save its entries";
 
@@ -37,6 +38,7 @@ impl LocalNode {
                 Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY).or(stuck)))
             }
             (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
+            (Ask::Position | Ask::Read, _) if self.awaits_dispute() => None,
             (Ask::Position, Some(member)) => {
                 member.wake().await;
                 self.position(&member).map(|position| Answer::Position(position.into()))
@@ -77,7 +79,7 @@ impl LocalNode {
     /// that is slow for all.
     async fn forward(&self, ballot: Ballot, question: Ask) -> Result<Answer, Halt> {
         let (lead, is_direct) = (self.leader.newest(), self.leader.is_answering() && self.leader.detour().is_none());
-        let bytes = if let Ask::Submit(request) = &question { request.0.len() } else { 0 };
+        let bytes = if let Ask::Submit(request, _) = &question { request.0.len() } else { 0 };
         let (transfer, patience) = (net::Transfer::default(), SUBMIT_PATIENCE + timeout_for(bytes));
         if let Some(lead) = lead.as_ref().filter(|lead| is_direct && lead.ballot == ballot)
             && let Ok(reply) = self.peers.transfer(&lead.info.callee(), &question, &[], &transfer, patience).await
@@ -90,7 +92,11 @@ impl LocalNode {
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
         let raft = member.raft.get()?;
         match ask {
-            Ask::Submit(request) => member.proposals.propose(raft, request).await.map(Answer::Applied),
+            Ask::Submit(request, deadline) => {
+                let missed = deadline.filter(|deadline| deadline.time <= SystemTime::now());
+                member.proposals.propose(raft, missed.map_or(request, |it| it.refusal)).await.map(Answer::Applied)
+            }
+            Ask::Clock => member.leader_state.lock().is_some().then(|| Answer::Clock(SystemTime::now())),
             Ask::Read if member.is_stuck() => None,
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

@@ -181,3 +181,31 @@ fn restarted_voters_get_their_seats_back_while_another_change_of_voters_waits_fo
     }
     cluster.assert_holds(standby, &[mark]);
 }
+
+#[test]
+fn a_removed_nodes_keys_are_refused_under_any_name() {
+    let mut cluster = Cluster::init(3);
+    let authority = net::Authority::generate().unwrap();
+    let start_with_keys_of = |cluster: &mut Cluster, n: usize, holder: usize| {
+        cluster.credentials = authority.issue(cluster.name(holder).as_str(), &[]).unwrap();
+        cluster.start(n);
+    };
+    let [leaver, impostor] = [false; 2].map(|is_member| cluster.add(is_member));
+    (0..=leaver).for_each(|n| start_with_keys_of(&mut cluster, n, n));
+    cluster.await_registered();
+    cluster.read(leaver);
+    remove(&cluster, 0, leaver);
+    (0..3).for_each(|n| drop(cluster.read(n)));
+    std::thread::sleep(consensus::REMOVAL_GRACE + Duration::from_secs(1));
+    let is_refused = |cluster: &Cluster, n: usize| {
+        let refusal = cluster.node(n).block_on(cluster.node(n).ledger.confirmed_view()).err();
+        refusal.filter(|refusal| refusal.to_string().contains("removed"))
+    };
+    eventually("its connections to end", || is_refused(&cluster, leaver));
+
+    start_with_keys_of(&mut cluster, impostor, leaver);
+    eventually("another node with its keys to be refused", || is_refused(&cluster, impostor));
+    let mark = cluster.write(0);
+    assert!(cluster.read(0).nodes.get(&cluster.name(impostor)).is_none());
+    assert!(!crate::rig::has(&cluster.node(leaver).ledger.view(), mark), "it is still fed");
+}

@@ -5,6 +5,8 @@ use futures::stream::{self, StreamExt};
 use ledger::{Command, Grant, Ledger, LedgerError, Ownership, Refusal, Revision, Task};
 use redb::{ReadableDatabase, ReadableTable};
 use std::sync::{Arc, RwLock};
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
 
 /// Commits enough entries for the log's start and the feed's to be dropped.
 pub fn outrun_the_log(cluster: &Cluster) {
@@ -309,4 +311,33 @@ fn an_only_voter_does_not_resign_while_an_entry_is_slow_to_apply() {
     assert_eq!(cluster.try_write(0), None);
     drop(closed);
     assert_eq!(header_with_vote(), before);
+}
+
+#[test]
+fn a_request_that_reaches_the_leader_after_its_deadline_is_refused() {
+    let mut cluster = Cluster::running(1);
+    let sender = cluster.add(false);
+    cluster.start(sender);
+    cluster.await_registered();
+    let (node, late) = (cluster.node(sender), ledger::Refusal::Invalid("too late".into()));
+    let submit = |mark: u64, deadline| {
+        let command = ledger::Command::ImportFunds([(mark.to_string(), Vec::new())].into());
+        Box::pin(node.ledger.submit_before(deadline, command, late.clone()))
+    };
+    assert!(node.block_on(submit(1, SystemTime::now() + crate::rig::DEADLINE)).is_ok());
+
+    let deadline = SystemTime::now() + Duration::from_secs(2);
+    let mut sending = submit(2, deadline);
+    let mut step = || node.block_on(async { futures::poll!(&mut sending) });
+    // The first step asks for the leader's time. The second sends the request, which then waits in its connection.
+    let first = step();
+    cluster.write(sender);
+    let second = cluster.while_paused(0, || {
+        let second = if first.is_ready() { first } else { step() };
+        std::thread::sleep(deadline.duration_since(SystemTime::now()).unwrap_or_default());
+        second
+    });
+    let outcome = if let Poll::Ready(outcome) = second { outcome } else { node.block_on(sending) };
+    assert_eq!(outcome, Err(late.clone().into()));
+    assert!(!crate::rig::has(&cluster.read(sender), 2));
 }

@@ -5,12 +5,16 @@ use chain::Frame;
 use corvid::{Height, wire::Request};
 use futures::{StreamExt, stream::BoxStream};
 use ingest::{Endpoint, SourceError};
-use ledger::{Abi, Command, DecoderVersion};
+use ledger::{
+    Abi, Command, Conflict, DecoderVersion, Ledger, LedgerError, LocalLedger, Outcome, Revision, View, Vitals,
+};
 use serde_json::json;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use store::Priority;
+use tokio::sync::watch;
 
 /// Fails every request for the checkpoints at some heights, and counts those.
 struct Gateway(Arc<dyn Endpoint>, Mutex<Range<Height>>, AtomicUsize);
@@ -118,4 +122,54 @@ async fn undisputed_blocks_that_are_lost_during_a_dispute_are_fetched_again() {
     let (rig, _) = Rig::with_rival_that_fails_at(0..0).await;
     rig.lose(rig.until_disputed_at(255).await.log.segments[&0].events);
     rig.until("fetched them again", is_whole).await;
+}
+
+/// Once it `is_stuck` it commits nothing, and only notes the disputes that it is sent.
+struct Stuck {
+    ledger: Arc<LocalLedger>,
+    is_stuck: AtomicBool,
+    waiting: watch::Sender<Vec<Option<Conflict>>>,
+}
+
+#[async_trait::async_trait]
+impl Ledger for Stuck {
+    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+        if !self.is_stuck.load(Relaxed) {
+            return self.ledger.submit(command).await;
+        } else if let Command::Settle { checkpoints, .. } = command {
+            self.waiting.send_modify(|waiting| waiting.push(self.view().dispute_in(&checkpoints)));
+        }
+        std::future::pending().await
+    }
+
+    fn view(&self) -> View {
+        self.ledger.view()
+    }
+
+    async fn confirmed_view(&self) -> Result<View, LedgerError> {
+        self.ledger.confirmed_view().await
+    }
+
+    async fn view_after(&self, seen: Revision) -> View {
+        self.ledger.view_after(seen).await
+    }
+
+    fn vitals(&self) -> &Vitals {
+        self.ledger.vitals()
+    }
+}
+
+#[tokio::test]
+async fn a_conflict_is_reported_while_an_earlier_report_waits_for_its_commit() {
+    let rig = Rig::live(1).await;
+    let ledger = Arc::new(Stuck { ledger: rig.ledger.clone(), is_stuck: false.into(), waiting: Default::default() });
+    Rig::run(ingest::Parts { ledger: ledger.clone(), ..rig.parts(rig.ledger.clone()) });
+    rig.certifies(HISTORY).await;
+    ledger.is_stuck.store(true, Relaxed);
+    let mut waiting = ledger.waiting.subscribe();
+    waiting.wait_for(|reports| !reports.is_empty()).await.unwrap();
+    let height = rig.ledger.view().log.watermark_end() - 1;
+    rig.control_all("conflicting_checkpoint", json!({"block": height})).await;
+    let reported = waiting.wait_for(|reports| reports.iter().flatten().any(|it| it.lower.height == height));
+    assert!(tokio::time::timeout(Duration::from_secs(120), reported).await.is_ok());
 }

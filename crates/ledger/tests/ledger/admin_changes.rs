@@ -47,7 +47,7 @@ fn period(name: &str, view: &State) -> (Period, Vec<Version>) {
 fn close(ledger: &Fixture, name: &str) -> Command {
     let (period, newest) = period(name, &ledger.state);
     let change = checked(ledger, vec![Subject::period(period.name)], Command::ClosePeriod(period.into()));
-    resting_on(Basis { id: Some(ChangeId(ledger.state.revision.0.into())), token_hash: None, newest }, change)
+    resting_on(Basis { id: Some(ChangeId(ledger.state.revision.0.into())), newest, ..Basis::default() }, change)
 }
 
 fn import(ledger: &Fixture, funds: &[u8], wallet: u8) -> Command {
@@ -189,6 +189,17 @@ fn a_change_has_a_receipt_that_keeps_any_other_attempt_from_making_it_again() {
     ledger.run(import(&ledger, &[1], 2)).unwrap();
     ledger.record();
     assert_eq!(ledger.run(attempt(&ledger)), overtaken(Subject::Fund("1".into())));
+}
+
+#[test]
+fn an_id_serves_only_the_request_that_first_had_it() {
+    let mut ledger = Fixture::new();
+    let basis =
+        |request| Basis { id: Some(ChangeId(7)), request: Some(B256::repeat_byte(request)), ..Basis::default() };
+    for _attempt in 0..2 {
+        ledger.run(resting_on(basis(1), import(&ledger, &[1], 1))).unwrap();
+    }
+    assert_invalid(ledger.run(resting_on(basis(2), import(&ledger, &[2], 1))), "another change has had this ID");
 }
 
 #[test]

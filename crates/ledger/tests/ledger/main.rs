@@ -18,6 +18,7 @@ mod random;
 mod record;
 mod registries;
 mod removal;
+mod rights;
 mod sessions;
 mod size;
 mod tip;

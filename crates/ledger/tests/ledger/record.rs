@@ -103,6 +103,7 @@ fn a_revocation_bites_from_its_commit_and_is_acknowledged_once_it_is_recorded() 
         let user = User { name: name.into(), role: Role::Admin, funds: None, token_hash: B256::repeat_byte(token) };
         ledger.run(Command::PutUser(user)).unwrap();
     }
+    ledger.record();
     ledger.run(Command::RemoveUser("leaver".into())).unwrap();
     let id = ledger.state.revision.0.into();
     assert!(!ledger.state.access.users.contains_key("leaver") && ledger.state.recorded_result(id).is_none());

@@ -330,3 +330,34 @@ fn an_access_token_that_was_signed_out_opens_no_session_again() {
         }
     }
 }
+
+#[test]
+fn an_access_token_is_signed_out_whether_or_not_it_has_a_session() {
+    let mut ledger = signed_in(&["north"]);
+    assert!(adopt(&mut ledger, "seen", "a", 5) && adopt(&mut ledger, "seen", "b", 5));
+    for claims in ["seen", "unseen"] {
+        let token = AccessToken { claims_hash: User::hash_token(claims), expires: hours_from_now(5) };
+        change(&mut ledger, SessionChange::Void(token));
+        assert!(!adopt(&mut ledger, claims, "a", 5));
+    }
+    assert_eq!(["seen.a", "seen.b", "ann's"].map(|token| holder(&ledger, token).is_some()), [false, false, true]);
+}
+
+#[test]
+fn an_admins_sign_out_voids_the_access_tokens_that_were_issued_before_it() {
+    let mut ledger = signed_in(&["north"]);
+    // The second is by a clock that is behind.
+    [-1, -3]
+        .into_iter()
+        .for_each(|hours| change(&mut ledger, SessionChange::SignOutAt("Ann".into(), hours_from_now(hours))));
+    assert_eq!(holder(&ledger, "ann's"), None);
+    for mut ledger in [Fixture::founded(ledger.state.genesis().unwrap()), ledger] {
+        let taken = [("ann", -2), ("ann", 0), ("bob", -2)].map(|(name, issued)| {
+            let access_token = Some(AccessToken { claims_hash: Default::default(), expires: hours_from_now(5) });
+            let own = Session::clone(&of_ann(&["north"], issued, 1));
+            let session = Session { name: name.into(), refresh_token: None, access_token, ..own };
+            ledger.run(Command::Sessions(open(name, session.into()))).is_ok()
+        });
+        assert_eq!(taken, [false, true, true]);
+    }
+}

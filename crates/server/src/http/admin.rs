@@ -134,12 +134,13 @@ async fn put_user(
     if rights.role == Role::Admin && rights.funds.is_some() {
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
     }
+    let coming = change.view.coming_access();
     if rights.role == Role::Analyst && body.json::<serde_json::Value>().await?.get("funds").is_none() {
-        rights.funds = change.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
+        rights.funds = coming.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
     let asked = (bearer(&headers)?, name.as_str(), body.sha256());
     let make = || repeatable_token(&node, &change, asked).unwrap_or_else(new_token);
-    let token = token_for(&name, token, &change.view.access, make)?;
+    let token = token_for(&name, token, &coming, make)?;
     let request = format!("set the user {name}: {}", serde_json::json!(rights));
     let user = User { name, role: rights.role, funds: rights.funds, token_hash: User::hash_token(&token) };
     check_name_is_free(&user, replace.unwrap_or(true), &change.view.access)?;
@@ -166,7 +167,7 @@ async fn set_funds(
     Upload(change, body): Upload<Change>,
 ) -> Result<Json<UserEntry>> {
     let NewFunds { funds } = body.json().await?;
-    let analyst = change.view.access.users.get(&name).filter(|user| user.role == Role::Analyst).cloned();
+    let analyst = change.view.coming_access().users.remove(&name).filter(|user| user.role == Role::Analyst);
     let user =
         User { funds, ..analyst.ok_or_else(|| ApiError::not_found(format!("there is no analyst named {name:?}")))? };
     let entry = UserEntry::of_changed(&user, &change.view);

@@ -177,18 +177,28 @@ pub fn sha256(file: &[u8]) -> B256 {
     B256::new(block_in_place(|| Sha256::digest(file)).into())
 }
 
+/// Whom a body comes from.
+pub trait Sender: FromRequestParts<Arc<Node>, Rejection = ApiError> {
+    /// Tells it which body it has sent, if that matters.
+    fn with_body(self, _sha256: impl FnOnce() -> B256) -> Self {
+        self
+    }
+}
+
+impl Sender for request::Caller {}
+
 /// A body, and its sender: a [`request::Caller`] or an admin.
 ///
 /// The sender is confirmed once the body is here. A view taken before would outlive a revocation, and keep replaced
 /// files from being collected, for as long as the upload lasted.
-pub struct Upload<Sender>(pub Sender, pub Content);
+pub struct Upload<S>(pub S, pub Content);
 
-impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<Node>> for Upload<Sender> {
+impl<S: Sender> FromRequest<Arc<Node>> for Upload<S> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self> {
         let Received(mut parts, body) = Received::from_request(request, node).await?;
-        Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
+        Ok(Self(S::from_request_parts(&mut parts, node).await?.with_body(|| body.sha256()), body))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The one way in which an admin changes the ledger: logged first, and fenced against later changes.
 
+use super::body::Sender;
 use super::error::{ApiError, Result};
 use super::logging::Entry;
 use super::request::{Admin, Caller, NoParams, Params};
@@ -9,12 +10,13 @@ use api::{CHANGE_ID, ChangeState};
 use axum::Json;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::{HeaderValue, request::Parts};
+use corvid::B256;
 use ledger::{
     AdminChange, Basis, ChangeId, Command, Ledger, LedgerError, Outcome, Period, PeriodName, Pin, Receipt, Refusal,
     Revision, Subject, User, Version, View,
 };
 use serde::Serialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 use tokio::task::block_in_place;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -29,7 +31,11 @@ pub struct Change {
     pub view: View,
     /// The revision that the client had seen. Only this tells a request that was long on its way from a new one.
     pub named: Option<Revision>,
-    basis: Basis,
+    given_id: Option<ChangeId>,
+    /// Of the admin's name, the call and its body. All attempts at one change have the same, and no other change has it.
+    digest: B256,
+    /// See [`Basis::newest`].
+    newest: Vec<Version>,
     entry: Entry,
 }
 
@@ -45,11 +51,18 @@ impl FromRequestParts<Arc<Node>> for Change {
             })
         };
         let named = parts.headers.get(LEDGER_REVISION).map(parse).transpose()?;
-        let given = parts.headers.get(CHANGE_ID).map(|text| parse_id(text.to_str().unwrap_or_default())).transpose()?;
-        let id = given.or(named.map(|named| implied_id(parts, &admin, named)));
-        let basis = Basis { id, token_hash: Some(admin.token_hash), newest: Vec::new() };
+        let given_id =
+            parts.headers.get(CHANGE_ID).map(|text| parse_id(text.to_str().unwrap_or_default())).transpose()?;
+        let call = (parts.method.as_str(), parts.uri.path(), parts.uri.query());
+        let digest = ledger::digest(&(admin.name.to_lowercase(), call));
         let entry = parts.extensions.get::<Entry>().expect("every route is admitted").clone();
-        Ok(Self { admin, view, named, basis, entry })
+        Ok(Self { admin, view, named, given_id, digest, newest: Vec::new(), entry })
+    }
+}
+
+impl Sender for Change {
+    fn with_body(self, sha256: impl FnOnce() -> B256) -> Self {
+        Self { digest: ledger::digest(&(self.digest, sha256())), ..self }
     }
 }
 
@@ -58,27 +71,26 @@ fn parse_id(text: &str) -> Result<ChangeId> {
     id.map(ChangeId).ok_or_else(|| ApiError::invalid("the ID of a change is 32 random hex digits"))
 }
 
-/// A client that gives no ID repeats a change by making the same call with the same revision.
-fn implied_id(call: &Parts, admin: &User, named: Revision) -> ChangeId {
-    let digest = ledger::digest(&(call.method.as_str(), call.uri.path(), call.uri.query(), admin.token_hash, named));
-    ChangeId(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")))
-}
-
 impl Change {
     pub fn caller(&self) -> Caller {
         Caller { user: self.admin.clone(), view: self.view.clone() }
     }
 
-    /// That of an earlier attempt at this change of `subject`, if one was committed.
-    pub fn earlier_receipt(&self, subject: &Subject) -> Option<Receipt> {
-        self.named.filter(|&named| self.view.has_changed(subject, named))?;
-        self.view.receipt(self.basis.id?)
+    /// A client that gives no ID repeats a change by sending the same request with the same revision.
+    fn id(&self) -> Option<ChangeId> {
+        let implied = |named| ledger::digest(&(self.digest, named)).first_chunk().copied().map(u128::from_le_bytes);
+        self.given_id.or_else(|| self.named.and_then(implied).map(ChangeId))
+    }
+
+    /// That of an earlier attempt at this change, if one was committed.
+    pub fn earlier_receipt(&self) -> Option<Receipt> {
+        self.view.receipt(self.id()?).filter(|receipt| receipt.is_of(Some(self.digest)))
     }
 
     /// Settles the versions of the funds, the tokens and the decoder that the close of a period leaves open. They must
     /// still be the newest at its commit. A repeat takes those of its first attempt.
     pub fn settle_versions(&mut self, period: PeriodName, pins: [&mut Option<Pin>; 3]) {
-        let closed = self.earlier_receipt(&Subject::period(period)).and(self.view.periods.get(period).ok());
+        let closed = self.earlier_receipt().and(self.view.periods.get(period).ok());
         if let Some(Period { terms, .. }) = closed {
             let versions = [terms.funds_version.0, terms.tokens_version.0, terms.decoder_version.0];
             for (pin, version) in pins.into_iter().zip(versions) {
@@ -88,7 +100,7 @@ impl Change {
             let ledger::State { funds, tokens, decoders, .. } = &*self.view;
             let newest =
                 [Version::Funds(funds.version), Version::Tokens(tokens.version), Version::Decoder(decoders.newest())];
-            self.basis.newest.extend(newest.into_iter().zip(pins).filter(|(_, pin)| pin.is_none()).map(|it| it.0));
+            self.newest.extend(newest.into_iter().zip(pins).filter(|(_, pin)| pin.is_none()).map(|it| it.0));
         }
     }
 
@@ -96,12 +108,25 @@ impl Change {
     ///
     /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.
     pub async fn make(self, node: &Node, request: String, subjects: Vec<Subject>, command: Command) -> Result<Outcome> {
-        let Self { admin, view, named, basis, entry } = self;
+        let id = self.id();
+        self.make_under(id, node, request, subjects, command).await
+    }
+
+    /// With no `id`, it leaves no receipt.
+    async fn make_under(
+        self,
+        id: Option<ChangeId>,
+        node: &Node,
+        request: String,
+        subjects: Vec<Subject>,
+        command: Command,
+    ) -> Result<Outcome> {
+        let may_be_repeat = self.earlier_receipt().is_some();
+        let Self { admin, view, named, digest, newest, entry, .. } = self;
         if named.is_none() && view.could_replace(&subjects, &command) {
             return Err(ApiError::revision_required());
         }
         let checked_at = named.unwrap_or(view.revision);
-        let may_be_repeat = basis.id.is_some_and(|id| view.receipt(id).is_some());
         // The commit checks this too, but only after every node has taken in an import's parts.
         let room = block_in_place(|| if may_be_repeat { Ok(()) } else { view.check_room(&command) });
         drop(view);
@@ -111,12 +136,14 @@ impl Change {
         for part in parts {
             node.ledger.submit(part).await?;
         }
-        // The ledger has no clock, and learns that a session has lapsed only a moment later.
-        if !node.ledger.view().access.is_current(&admin) {
-            return Err(LedgerError::from(Refusal::Overtaken(Subject::user(&admin.name))).into());
-        }
-        let change = AdminChange { admin: admin.name, checked_at, subjects, command, basis };
-        Ok(node.ledger.submit(Command::Admin(change.into())).await?)
+        let lapse = Refusal::Overtaken(Subject::user(&admin.name));
+        let basis = Basis { id, token_hash: Some(admin.token_hash), newest, request: Some(digest) };
+        let change = Command::Admin(AdminChange { admin: admin.name, checked_at, subjects, command, basis }.into());
+        let deadline = node.ledger.view().access.deadline(admin.token_hash);
+        Ok(match deadline.map(|time| UNIX_EPOCH + time.as_duration().unsigned_abs()) {
+            Some(deadline) => node.ledger.submit_before(deadline, change, lapse).await?,
+            None => node.ledger.submit(change).await?,
+        })
     }
 
     /// Gives `unknown` for the `removal` of what the view lacks, once that can be relied on. It still goes through the
@@ -128,8 +155,8 @@ impl Change {
         (subject, removal): (Subject, Command),
         unknown: ApiError,
     ) -> ApiError {
-        (self.named, self.basis.id) = (self.named.or(Some(self.view.revision)), None);
-        self.make(node, request, vec![subject], removal).await.err().unwrap_or(unknown)
+        self.named.get_or_insert(self.view.revision);
+        self.make_under(None, node, request, vec![subject], removal).await.err().unwrap_or(unknown)
     }
 }
 

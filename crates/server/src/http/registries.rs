@@ -98,7 +98,7 @@ async fn import_funds(
         let wallets = import.values().map(Vec::len).sum();
         let subjects = Vec::from_iter(import.keys().map(|fund| subject_of(fund)));
         // A repeat changes nothing, and its sender has not seen what the first attempt changed.
-        let earlier = subjects.first().and_then(|subject| change.earlier_receipt(subject));
+        let earlier = change.earlier_receipt();
         let made = earlier.and_then(|it| FundChanges::of(&mut import.clone(), (&registry, it.funds), add).ok());
         let changes = FundChanges::of(&mut import, (&registry, registry.version), add).map_err(ApiError::invalid)?;
         Ok((import, titles, wallets, subjects, made.unwrap_or(changes)))
@@ -268,7 +268,7 @@ async fn add_abi(
         let decoder_version = decoders.newest().0;
         // The sender of a repeat has not seen which tables the first attempt added.
         let mut made = None;
-        if let Some(receipt) = change.earlier_receipt(&Subject::Abis) {
+        if let Some(receipt) = change.earlier_receipt() {
             let mut before = ledger::Decoders::default();
             let known = decoders.history().take_while(|(version, _)| *version <= receipt.decoder);
             known.for_each(|(_, abi)| _ = before.add(abi.clone()));

@@ -2,7 +2,7 @@
 
 use super::error::{ApiError, Result};
 use crate::node::Node;
-use crate::sign_in::RelyingParty;
+use crate::sign_in::{self, RelyingParty};
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use ledger::{Ledger, Role, User, View};
@@ -49,7 +49,7 @@ pub fn bearer(headers: &HeaderMap) -> Result<&str> {
 /// Requires a token. An access token of the identity provider's gets a session when it is first seen.
 pub async fn present(node: &Node, headers: &HeaderMap) -> Result<()> {
     let token = bearer(headers)?;
-    if token.contains('.') && node.ledger.view().access.authenticate(token).is_none() {
+    if sign_in::is_access_token(token) && node.ledger.view().access.authenticate(token).is_none() {
         Box::pin(async { RelyingParty::confirmed(node).await?.adopt(token).await }).await?;
     }
     Ok(())

@@ -7,7 +7,7 @@ use super::change::{Change, note};
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params, bearer};
 use crate::node::Node;
-use crate::sign_in::{Failure, RelyingParty, Returned, Started};
+use crate::sign_in::{self, Failure, RelyingParty, Returned, Started};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, body::Body};
@@ -110,12 +110,11 @@ async fn logout(
         Err(error) if error.code != "unauthorized" => return Err(error),
         identified => identified,
     };
-    let (token_hash, view) = (User::hash_token(bearer(&headers)?), node.ledger.confirmed_view().await?);
-    // A session that is refused now would go on once the provider is back, or its group is listed again.
-    if view.access.sessions.has(&token_hash) {
-        let holder = view.access.listed_holder(token_hash).map(Cow::into_owned);
+    let (token, view) = (bearer(&headers)?, node.ledger.confirmed_view().await?);
+    if let Some(end) = end_of(token, &node, &view).await? {
+        let holder = view.access.listed_holder(User::hash_token(token)).map(Cow::into_owned);
         drop(view);
-        node.ledger.submit(Command::Sessions(SessionChange::Close(token_hash))).await?;
+        node.ledger.submit(Command::Sessions(end)).await?;
         if let Some(holder) = holder {
             note(&node, &holder, "sign out".into()).await?;
         }
@@ -123,6 +122,22 @@ async fn logout(
         return until_recorded(&node, view).await.and(Err(unknown));
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// What ends `token` for good, if it works now or could later. The provider may come back, and the settings may change.
+async fn end_of(token: &str, node: &Node, view: &ledger::State) -> Result<Option<SessionChange>> {
+    let (token_hash, sessions) = (User::hash_token(token), &view.access.sessions);
+    if sessions.has(&token_hash) {
+        let adopted = sessions.people.get(&token_hash).and_then(|session| session.access_token);
+        return Ok(Some(adopted.map_or(SessionChange::Close(token_hash), SessionChange::Void)));
+    } else if !sign_in::is_access_token(token) {
+        return Ok(None);
+    }
+    match async { RelyingParty::new(node, view)?.recognise(token).await }.await {
+        Ok(known) => Ok((!sessions.signed_out.contains_key(&known.claims_hash)).then_some(SessionChange::Void(known))),
+        Err(Failure::Refused(_)) => Ok(None),
+        Err(unavailable) => Err(unavailable.into()),
+    }
 }
 
 /// Waits until the archive has every change that `view` shows. Only then is a token that it lacks gone for good.
@@ -196,7 +211,7 @@ async fn list_sessions(Admin(caller): Admin, _: Params<NoParams>) -> Json<Sessio
     Json(SessionList { sessions })
 }
 
-/// Ends a person's sessions at once. They can sign in again unless the provider has disabled them.
+/// Ends a person's sessions at once, and voids the access tokens that they have been issued. They can sign in again unless the provider has disabled them.
 #[utoipa::path(delete, path = "/v1/sessions/{name}", responses((status = NO_CONTENT), ApiError))]
 async fn end_sessions(
     State(node): App,
@@ -206,11 +221,21 @@ async fn end_sessions(
 ) -> Result<StatusCode> {
     let is_signed_in = change.view.access.sessions.people.values().any(|it| User::is_one_name(&it.name, &name));
     let (request, subject) = (format!("sign {name} out"), Subject::user(&name));
-    let command = Command::Sessions(SessionChange::SignOut(name.clone()));
-    if !is_signed_in && change.earlier_receipt(&subject).is_none() {
-        let unknown = ApiError::not_found(format!("nobody named {name:?} is signed in"));
-        return Err(change.find_nothing(&node, request, (subject, command), unknown).await);
+    if change.earlier_receipt().is_some() {
+        // A repeat must not void the tokens that were issued since the first attempt.
+        change.make(&node, request, vec![subject], Command::Sessions(SessionChange::SignOut(name))).await?;
+        return Ok(StatusCode::NO_CONTENT);
     }
-    change.make(&node, request, vec![subject], command).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let now = sign_in::clock::median(&node).await;
+    // Tokens are dated in whole seconds, and one that is issued after the reply must work.
+    let next_second = tokio::time::sleep(Duration::from_millis(1000 - now.as_millisecond().rem_euclid(1000) as u64));
+    let command = Command::Sessions(SessionChange::SignOutAt(name.clone(), now));
+    let ended = if is_signed_in {
+        change.make(&node, request, vec![subject], command).await.map(|_| StatusCode::NO_CONTENT)
+    } else {
+        let unknown = format!("nobody named {name:?} is signed in. Any access token of that name is void now");
+        Err(change.find_nothing(&node, request, (subject, command), ApiError::not_found(unknown)).await)
+    };
+    next_second.await;
+    ended
 }

@@ -145,7 +145,7 @@ async fn put_sign_in(
     let (mut settings, written): (SignInSettings, Value) = (body.json().await?, body.json().await?);
     settings.fit_defaults(&written);
     settings.fault(&written).map_or(Ok(()), |fault| Err(ApiError::invalid(fault)))?;
-    let earlier = change.view.access.sign_in.clone().filter(|earlier| earlier.issuer == settings.issuer);
+    let earlier = change.view.coming_access().sign_in.filter(|earlier| earlier.issuer == settings.issuer);
     let is_listed = |name: &String| earlier.as_ref().is_some_and(|earlier| earlier.groups.contains_key(name));
     if let Some(name) =
         settings.groups.keys().find(|name| (name.is_empty() || name.trim() != *name) && !is_listed(name))

@@ -45,7 +45,7 @@ impl TableFile {
     /// As with a [`body::Upload`], the sender is confirmed once the body is here.
     ///
     /// `follow` is called when a file of a declared length starts to go to disk.
-    pub async fn receive<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>>(
+    pub async fn receive<Sender: body::Sender>(
         request: Request,
         node: &Arc<Node>,
         follow: impl FnOnce(Arc<Spooled>, u64, &Reader, FileParams) -> Option<Progress>,
@@ -67,7 +67,7 @@ impl TableFile {
             spool(&mut chunks, file, progress, (&parts, reader), node).await
         };
         let file = received.await.inspect_err(|_| body::discard(Body::from_stream(chunks)))?;
-        Ok((Sender::from_request_parts(&mut parts, node).await?, file))
+        Ok((Sender::from_request_parts(&mut parts, node).await?.with_body(|| file.sha256), file))
     }
 
     /// Runs `parse`, which may block.

@@ -8,7 +8,7 @@ use ledger::Ledger;
 use query_log::ReadClock;
 use std::time::Duration;
 
-/// The report of a lapse may wait this long for a silent node.
+/// A sign-out may wait this long for a silent node.
 const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Clocks agree within this part of `revocation_seconds`. A session is renewed at half, so it does not lapse by such a clock.
@@ -16,17 +16,27 @@ const TOLERANCE_DIVISOR: i32 = 4;
 
 /// Fails if sign-in is on, and the clocks of the nodes with the ledger role outvote this one's.
 pub(super) async fn check(node: &Node) -> Result<()> {
-    let view = node.ledger.view();
-    let Some(limit) = view.access.sign_in.as_ref().map(|it| it.revocation_time()) else { return Ok(()) };
-    let up = view.nodes.iter().filter(|it| it.info.roles.ledger && it.health.up);
-    let others = up.filter(|it| it.info.name != *node.ledger.vitals().node()).map(|it| it.info.address.clone());
-    let readings = others.map(|address| async move { node.peers.call(&address, &ReadClock, TIMEOUT).await.ok() });
-    let readings = readings.collect();
-    drop(view);
-    match is_outvoted(readings, limit / TOLERANCE_DIVISOR).await {
+    let Some(limit) = node.ledger.view().access.sign_in.as_ref().map(|it| it.revocation_time()) else { return Ok(()) };
+    match is_outvoted(readings(node), limit / TOLERANCE_DIVISOR).await {
         true => Err(unavailable("its clock differs from most other nodes'")),
         false => Ok(()),
     }
+}
+
+/// The time by the middle one of this node's clock and those of the nodes with the ledger role.
+pub async fn median(node: &Node) -> Timestamp {
+    let mut times: Vec<Timestamp> = readings(node).filter_map(std::future::ready).collect().await;
+    times.push(Timestamp::now());
+    times.sort();
+    times[times.len() / 2]
+}
+
+/// Of the other nodes with the ledger role.
+fn readings(node: &Node) -> FuturesUnordered<impl Future<Output = Option<Timestamp>>> {
+    let view = node.ledger.view();
+    let up = view.nodes.iter().filter(|it| it.info.roles.ledger && it.health.up);
+    let others = up.filter(|it| it.info.name != *node.ledger.vitals().node()).map(|it| it.info.address.clone());
+    others.map(|address| async move { node.peers.call(&address, &ReadClock, TIMEOUT).await.ok() }).collect()
 }
 
 /// Whether most clocks, counting this one, are behind it, or most are ahead. So the middle one is never outvoted.

@@ -15,7 +15,7 @@ use jiff::{SignedDuration, Timestamp};
 use ledger::{AccessToken, Command, Ledger, LedgerError, Revision, Sealed, Session, SessionChange, SignIn, User};
 use parking_lot::Mutex;
 use person::Person;
-use provider::{Claims, Provider, Tokens};
+use provider::{Claims, Provider, Tokens, Valid};
 use serde::{Deserialize, Serialize};
 use setup::wrapping::WrappingKey;
 use sha2::{Digest, Sha256};
@@ -54,6 +54,10 @@ pub enum Failure {
     /// Nothing was learnt of the person.
     #[error("{0}")]
     Unavailable(String),
+}
+
+fn refused(why: &str) -> Failure {
+    Failure::Refused(why.into())
 }
 
 fn unavailable(error: impl std::fmt::Display) -> Failure {
@@ -115,6 +119,11 @@ fn nonce(verifier: &str) -> String {
     sha256(&format!("nonce {verifier}"))
 }
 
+/// Whether a token has the form of a provider's, and not of the cluster's own.
+pub fn is_access_token(token: &str) -> bool {
+    token.contains('.')
+}
+
 /// Whether an OpenID Connect provider answers as `issuer`.
 pub async fn check_issuer(issuer: &str) -> Result<()> {
     Provider::new(issuer)?.authorization_endpoint().await.map(drop)
@@ -171,12 +180,8 @@ impl<'a> RelyingParty<'a> {
 
     /// Opens a session whose token is one of the provider's own access tokens.
     pub async fn adopt(&self, token: &str) -> Result<()> {
-        let refused = |why: &str| Failure::Refused(why.into());
-        let audience = self.settings.audience.as_ref();
-        let audience = audience.ok_or_else(|| refused("this cluster takes no access tokens: it has no `audience`"))?;
-        let claims = self.provider.verify(token, audience).await?;
-        let time = |name| Timestamp::from_second(claims.get(name)?.as_f64()? as i64).ok();
-        let (issued, expires) = time("iat").zip(time("exp")).ok_or_else(|| refused("the token lacks the claim iat"))?;
+        let (claims, issued, access_token) = self.read_access_token(token, Valid::Now).await?;
+        let expires = access_token.expires;
         let (now, limit) = (Timestamp::now(), self.settings.revocation_time());
         let is_backdated = claims.contains_key("uti") && issued + ENTRA_BACKDATING <= now + CLOCK_SKEW.min(limit);
         let issued = if is_backdated { issued + ENTRA_BACKDATING } else { issued };
@@ -189,11 +194,26 @@ impl<'a> RelyingParty<'a> {
             return Err(refused(&format!("the token is older than revocation_seconds, {seconds}: get a new one")));
         }
         let session = Person::of(&claims, &self.settings)?.session(issued, expires.min(issued + limit), None);
-        // The limit may be raised, and a token that is not taken for backdated now may be later.
+        self.open(token, Session { access_token: Some(access_token), ..session }).await
+    }
+
+    /// An access token that the provider has signed for this cluster, even if today's settings refuse it.
+    pub async fn recognise(&self, token: &str) -> Result<AccessToken> {
+        self.read_access_token(token, Valid::NowOrLater).await.map(|(.., access_token)| access_token)
+    }
+
+    /// Its claims, when it says that it was issued, and what the ledger keeps of it.
+    async fn read_access_token(&self, token: &str, valid: Valid) -> Result<(Claims, Timestamp, AccessToken)> {
+        let audience = self.settings.audience.as_ref();
+        let audience = audience.ok_or_else(|| refused("this cluster takes no access tokens: it has no `audience`"))?;
+        let claims = self.provider.verify(token, audience, valid).await?;
+        let time = |name| Timestamp::from_second(claims.get(name)?.as_f64()? as i64).ok();
+        let (issued, expires) = time("iat").zip(time("exp")).ok_or_else(|| refused("the token lacks the claim iat"))?;
+        // No settings take it for longer.
         let longest = SignedDuration::from_secs(SignIn::MOST_REVOCATION_SECONDS.into()) + ENTRA_BACKDATING;
+        let expires = issued.checked_add(longest).map_or(expires, |latest| expires.min(latest));
         let claims_hash = User::hash_token(token.rsplit_once('.').map_or(token, |(signed, _)| signed));
-        let access_token = Some(AccessToken { claims_hash, expires: expires.min(issued + longest) });
-        self.open(token, Session { access_token, ..session }).await
+        Ok((claims, issued, AccessToken { claims_hash, expires }))
     }
 
     fn key(&self) -> Result<WrappingKey> {
@@ -217,7 +237,7 @@ impl<'a> RelyingParty<'a> {
     /// A refresh need bring no ID token.
     async fn id_claims(&self, tokens: &Tokens) -> Result<Claims> {
         let Some(token) = &tokens.id_token else { return Ok(Claims::new()) };
-        self.provider.verify(token, &self.settings.client_id).await
+        self.provider.verify(token, &self.settings.client_id, Valid::Now).await
     }
 
     /// Some providers put the name, the groups and whether the address is verified in the ID token. Others give them only when asked.

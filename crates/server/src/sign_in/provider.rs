@@ -18,6 +18,13 @@ const FETCH_PAUSE: Duration = Duration::from_secs(1);
 
 pub type Claims = serde_json::Map<String, Value>;
 
+/// When a token must be valid.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Valid {
+    Now,
+    NowOrLater,
+}
+
 pub struct Provider {
     pub issuer: String,
     client: reqwest::Client,
@@ -81,13 +88,13 @@ impl Provider {
         call(self.client.get(endpoint(url, &self.issuer)?).bearer_auth(access_token)).await
     }
 
-    /// The claims of a token that the provider has signed for `audience`, and that is valid now.
-    pub async fn verify(&self, token: &str, audience: &str) -> Result<Claims> {
+    /// The claims of a token that the provider has signed for `audience`.
+    pub async fn verify(&self, token: &str, audience: &str, valid: Valid) -> Result<Claims> {
         let known = self.metadata(None).await?;
-        if let Some(claims) = verify(token, &known.keys, &self.issuer, audience)? {
+        if let Some(claims) = verify(token, &known.keys, &self.issuer, audience, valid)? {
             return Ok(claims);
         }
-        let claims = verify(token, &self.metadata(Some(&known)).await?.keys, &self.issuer, audience)?;
+        let claims = verify(token, &self.metadata(Some(&known)).await?.keys, &self.issuer, audience, valid)?;
         claims.ok_or_else(|| Failure::Refused("the token is not signed with a key of the identity provider".into()))
     }
 
@@ -161,7 +168,7 @@ fn is_verdict(status: StatusCode, code: &str) -> bool {
 }
 
 /// `None` if none of `keys` has signed it.
-fn verify(token: &str, keys: &[Jwk], issuer: &str, audience: &str) -> Result<Option<Claims>> {
+fn verify(token: &str, keys: &[Jwk], issuer: &str, audience: &str, valid: Valid) -> Result<Option<Claims>> {
     let refused = |error: jsonwebtoken::errors::Error| {
         Failure::Refused(match error.kind() {
             ErrorKind::ExpiredSignature => "the token has expired".into(),
@@ -178,7 +185,7 @@ fn verify(token: &str, keys: &[Jwk], issuer: &str, audience: &str) -> Result<Opt
     validation.set_audience(&[audience]);
     // The library checks only the claims that a token has, and no `nbf`, unless it is told to.
     validation.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
-    validation.validate_nbf = true;
+    validation.validate_nbf = valid == Valid::Now;
     let named = keys.iter().filter(|key| header.kid.is_none() || key.common.key_id == header.kid);
     // Anyone can read the keys, so a symmetric one proves nothing.
     let fits = |key: &DecodingKey| key.family() == header.alg.family() && key.family() != AlgorithmFamily::Hmac;

@@ -8,7 +8,7 @@ use super::{Failure, RelyingParty, Result, clock};
 use crate::node::Node;
 use corvid::B256;
 use jiff::Timestamp;
-use ledger::{Command, Ledger, RefreshToken, Renewal, Role, Sealed, Session, SessionChange, State, User, Verdict};
+use ledger::{Command, Ledger, RefreshToken, Renewal, Sealed, Session, SessionChange, State, User, Verdict};
 use rand::seq::SliceRandom;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,7 +27,7 @@ pub async fn run(node: Arc<Node>) {
     tokio::join!(keep_expiring(&node), keep_renewing(&node));
 }
 
-/// Tells the ledger of the tokens that have expired, and of the admins' sessions that have lapsed.
+/// Tells the ledger of the tokens that have expired.
 ///
 /// A node with a wrong clock tells it nothing, and its problem gives its share to the others.
 async fn keep_expiring(node: &Node) {
@@ -46,20 +46,14 @@ async fn keep_expiring(node: &Node) {
     }
 }
 
-/// A lapse is every query node's to report: the one whose share it is may be paused, with that admin's change in hand.
+/// Those of this node's share that have expired.
 fn ended(node: &Node, now: Timestamp) -> Vec<B256> {
     let view = node.ledger.view();
     let (sessions, is_own) = (&view.access.sessions, share(node, &view));
     let people = sessions.people.iter().map(|(hash, it)| (hash, it.expires));
     let all = people.chain(sessions.short_lived.iter().map(|(hash, it)| (hash, it.expires)));
     let all = all.chain(sessions.signed_out.iter().map(|(hash, expires)| (hash, *expires)));
-    let expired = all.filter(|(hash, expires)| *expires <= now && is_own(hash)).map(|(hash, _)| *hash);
-    let answers = view.nodes.get(node.ledger.vitals().node()).is_some_and(|it| it.info.roles.query);
-    let lapses = |session: &Session| {
-        let settings = view.access.sign_in.as_ref().filter(|it| answers && session.lapses(it, now));
-        settings.and_then(|it| it.rights_of(&session.groups)).is_some_and(|rights| rights.role == Role::Admin)
-    };
-    expired.chain(sessions.people.iter().filter(|(_, it)| lapses(it)).map(|(hash, _)| *hash)).collect()
+    all.filter(|(hash, expires)| *expires <= now && is_own(hash)).map(|(hash, _)| *hash).collect()
 }
 
 async fn keep_renewing(node: &Arc<Node>) {

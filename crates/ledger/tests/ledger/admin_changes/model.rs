@@ -140,6 +140,7 @@ impl Trial {
         for command in ADMINS.map(admin).map(Command::PutUser) {
             ledger.run(command.clone()).and(serial.run(command)).unwrap();
         }
+        ledger.record();
         Self { ledger, serial, wishes: Vec::new(), on_their_way: Vec::new(), committed: Vec::new() }
     }
 
@@ -170,8 +171,8 @@ impl Trial {
         let (subjects, command, newest) = wish.plan(&self.ledger.state);
         let (parts, command) = command.in_parts();
         parts.for_each(|part| _ = self.ledger.run(part).unwrap());
-        let basis =
-            Basis { id: Some(ChangeId(wish.number.into())), token_hash: Some(admin(wish.admin).token_hash), newest };
+        let (id, request) = (Some(ChangeId(wish.number.into())), Some(B256::repeat_byte(wish.number)));
+        let basis = Basis { id, token_hash: Some(admin(wish.admin).token_hash), newest, request };
         let change = AdminChange { admin: wish.admin.into(), checked_at: wish.named, subjects, command, basis };
         self.on_their_way.push((wish, Command::Admin(change.into())));
     }

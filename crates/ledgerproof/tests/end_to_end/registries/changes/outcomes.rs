@@ -165,3 +165,49 @@ async fn without_the_archive_no_sign_out_passes_for_done_and_no_refused_change_i
     it.set_gone(false)?;
     until("the sign-out is recorded", || async { require(sign_out().await? == 401, "it waits") }).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_is_taken_for_the_repeat_of_another() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (calls, client) = (Calls::of(&world), reqwest::Client::new());
+    let close = |name: &str| format!(r#"POST /v1/periods {{"name": "{name}", "at": 100}}"#);
+    let named = calls.revision().await?;
+    assert_eq!(calls.send(&close("Q1"), named).await?.0, 200);
+    for meanwhile in [close("Q2"), import("Elm", 1)] {
+        assert_eq!(calls.send(&meanwhile, calls.revision().await?).await?.0, 200);
+    }
+    let (status, reply) = calls.send(&close("Q2"), named).await?;
+    assert!(status == 503 && reply.to_string().contains("came first"), "{reply}");
+
+    let mut statuses = Vec::new();
+    for name in ["Q3", "Q3", "Q2", "Q4"] {
+        let request = client.post(format!("http://{}/v1/periods", calls.node)).bearer_auth(calls.token);
+        let request = request.header("change-id", "7".repeat(32)).header("ledger-revision", calls.revision().await?);
+        statuses.push(request.json(&json!({"name": name, "at": 100})).send().await?.status().as_u16());
+    }
+    assert_eq!(statuses, [200, 200, 400, 400]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_the_archive_no_user_gains_a_right_and_any_can_lose_one() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (calls, kim) = (Calls::of(&it.world), cli(it.admin(), &["users", "add", "kim"]).await?);
+    let kim = Calls { token: kim["token"].as_str().context("a token")?, ..calls };
+    let token = format!("lp_{}", "7".repeat(64));
+    let ann = Calls { token: &token, ..calls };
+    let change = async |change: &str| calls.send(change, calls.revision().await?).await.map(|(status, _)| status);
+    let role = async |of: &Calls<'_>| of.send("GET /v1/me ", 0).await.map(|(_, me)| me["role"].clone());
+    it.set_gone(true)?;
+    let [addition, promotion] = [("ann", ann.token), ("kim", kim.token)]
+        .map(|(name, token)| format!("PUT /v1/users/{name} {}", json!({"role": "admin", "token": token})));
+    assert_eq!(tokio::try_join!(change(&addition), change(&promotion))?, (503, 503));
+    assert_eq!([role(&ann).await?, role(&kim).await?], [Value::Null, json!("analyst")]);
+    assert!(!calls.send("GET /v1/users ", 0).await?.1.to_string().contains("ann"));
+
+    assert_eq!((change("DELETE /v1/users/kim ").await?, role(&kim).await?), (503, Value::Null));
+    it.set_gone(false)?;
+    until("the addition is recorded", || async { require(role(&ann).await? == "admin", "it waits") }).await?;
+    assert_eq!(role(&kim).await?, Value::Null);
+    Ok(())
+}
