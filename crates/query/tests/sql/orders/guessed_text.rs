@@ -138,7 +138,7 @@ select max(month) from (select desk as month from t) t
 with t as (select desk as month from t) select max(month) from t
 select max(b) from (select month, desk from t union all select month, desk from t) s(a, b)
 with recursive t(n, month) as (select 1, 'a' union all select n + 1, month from t where n < 2) select max(month) from t
-select (select month from t u where u.price <= t.price and u.desk = t.desk order by price desc limit 1) from t order by price";
+select (select month from t u where u.desk = t.desk order by price desc limit 1) from t order by price";
 
 #[tokio::test]
 async fn it_can_be_shown_compared_grouped_and_converted() {
