@@ -36,6 +36,8 @@ The stems, the words, the four ways of parting rows and the count of telling dig
 | Drop labelled rows, then test the ends | Of 3, 1, 2 and `Total` 6, the 3 is dropped too | A labelled row that is the sum of all shows that the ends are ordinary |
 | The sum is exact | A spreadsheet rounds each cell as it saves, so 300.76 stands below 100.50 and 200.25 | Half a unit of the last place for each row, and at most one part in 10,000 |
 
+We first tested the file's very last row, which a footnote below the total would have hidden. Rows with no figures are now passed over.
+
 Totals are looked for before the columns are typed, or `Total` under a column of addresses could not be dropped. `::text` no longer excuses an exact label, since many more columns now have that heading.
 The choice is for each table, since one file's total may be another's coincidence.
 
@@ -55,3 +57,8 @@ The check runs on the plan as the SQL planner gives it. Later stages add orders 
 A number or a time that is made of it is not, which leaves `to_date` as a way out. A recursive query is checked until its columns' doubts stop changing, since a step may swap two columns.
 
 The cache of plans keeps only look-ups in the chain's tables, so no plan over an own table outlives its request. The test asks each query with the type stated first, and then without.
+
+## Files as people save them
+
+An own table was written again in 136 ways, as CSV and as a workbook, and books with an `as_of` in 61. None was misread. An empty file got a message that named no cause, and now does. Two ordinary forms are still refused, with their cause:
+`3.4125E+03`, since a spreadsheet writes a number so when it has cut its digits, and a workbook with a second sheet, until the sheet is named. Dates that have lost their format are read as the numbers that they are, which the answer's types show.

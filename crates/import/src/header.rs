@@ -238,8 +238,11 @@ impl Nearest {
     /// That of a file with no header.
     pub fn refusal(self, columns: &[Column]) -> ImportError {
         let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
-        let cause = format!("no header row names the columns {}", names.join(", "));
-        self.refusal.unwrap_or_else(|| ImportError::at(1, cause.trim_end()))
+        let cause = match columns {
+            [] => "no header row is found: the file is empty, or has only titles".into(),
+            _ => format!("no header row names the columns {}", names.join(", ")),
+        };
+        self.refusal.unwrap_or_else(|| ImportError::at(1, cause))
     }
 }
 

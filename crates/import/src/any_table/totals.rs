@@ -8,6 +8,7 @@ use super::sum::sum;
 use crate::ImportError;
 use crate::cell::quoted;
 use crate::header::same_words;
+use admission::Metered;
 
 /// The labels that mark a total whatever its figures.
 const LABELS: [&str; 6] = ["total", "totals", "subtotal", "grand total", "total result", "gesamtergebnis"];
@@ -62,10 +63,13 @@ pub fn find(columns: &[Written], lines: &[u64]) -> Option<Totals> {
     Some(Totals { refusal: ImportError::at(lines[first], cause), rows })
 }
 
-/// The last or the first row if it is the sum of the others that are not `labelled`, and a column in which it is.
+/// The last or the first row with figures if it is the sum of the others that are not `labelled`, and a column in which it is.
 fn adding_up(columns: &[Written], labelled: &[bool]) -> Option<(usize, String)> {
     let figures = columns.iter().filter(|it| it.has_figures()).map(|column| Figures::of(column, labelled));
-    let (figures, last) = (Vec::from_iter(figures), labelled.len().checked_sub(1)?);
+    let figures = Vec::from_iter(figures);
+    // A note below the table, or a section's name above it, is no row of figures.
+    let has_figure = |row: &usize| figures.iter().any(|it| it.value(*row).is_some());
+    let ends = [Metered((0..labelled.len()).rev()).find(has_figure)?, Metered(0..labelled.len()).find(has_figure)?];
     let of_row = |row: usize| {
         // A year or a fee often equals that of the only other row.
         let fits = |it: &Figures| it.value(row).is_none_or(|value| value == 0.0) || it.terms_of(row).is_some();
@@ -73,7 +77,7 @@ fn adding_up(columns: &[Written], labelled: &[bool]) -> Option<(usize, String)> 
         let is_total = |it: &&Figures| it.terms_of(row).is_some_and(|terms| terms > 1 || fits_in_all);
         figures.iter().find(is_total).map(|it| (row, it.column.name.clone()))
     };
-    [last, 0].into_iter().filter(|&row| !labelled[row]).find_map(of_row)
+    ends.into_iter().filter(|&row| !labelled[row]).find_map(of_row)
 }
 
 /// A column of numbers.
@@ -102,7 +106,7 @@ impl<'a> Figures<'a> {
         let places = self.column.figure(row)?.split_once('.').map_or(0, |(_, fraction)| fraction.len());
         let rounded_off = (self.labelled.len() as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
         let is_near = |a: f64, b: f64, tolerance: f64| (a - b).abs() <= inexact + tolerance;
-        let rows = || admission::Metered(0..self.labelled.len());
+        let rows = || Metered(0..self.labelled.len());
         // Such a total shows that this row is one of its terms.
         let is_grand_total = |other| self.value(other).is_some_and(|it| is_near(it, self.sum, rounded_off));
         if !is_near(self.sum - total, total, rounded_off) || rows().any(|it| self.labelled[it] && is_grand_total(it)) {

@@ -71,7 +71,7 @@ fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
         ("Price,price\n1,2", "line 1: two columns are named \"price\""),
         ("a,,b\n1,2,3", "line 1: column 2 has no heading"),
         ("n::float\n1", "line 1: the type \"float\" is none of"),
-        ("", "line 1: no header row"),
+        ("", "line 1: no header row is found: the file is empty"),
     ] {
         let refused = read(file).unwrap_err();
         assert!(refused.starts_with(refusal), "{refused}");
@@ -204,6 +204,8 @@ fn a_first_or_last_row_that_is_the_sum_of_the_others_is_refused_whatever_its_lab
 fn a_total_is_told_by_an_exact_label_or_by_its_figures() {
     for (rows, lines) in [
         ("Oak,1 Elm,2 Subtotal,3 Yew,4 Sub-total:,4 TOTAL,7", &[4, 6, 7][..]),
+        ("Oak,1 Elm,2 Group,3 Unaudited,", &[4]),
+        ("Assets, Group,3 Oak,1 Elm,2", &[3]),
         ("Oak,1 Total,99 Elm,5", &[3]),
         ("Oak,1 Elm,2 Subtotal,3 Yew,4 Subtotal,4 Group,7", &[4, 6, 7]),
         ("Oak,3 Elm,1 Yew,2 Total,6", &[5]),
