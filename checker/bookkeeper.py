@@ -85,6 +85,7 @@ class Bookkeeper:
         books = {Asset.of(row): int(row["amount"]) for row in rows}
         fit = [token for token, places in decimals.items() if places >= LEAST_DECIMALS]
         fit = [token for token in fit if books[Asset(token)] % 10 ** (decimals[token] - PLACES)]
+        fit = [token for token in fit if books[Asset(token)] > 0]
         if len(fit) < len(PLANS[plan]):
             return False
         tokens = dict(zip(PLANS[plan], self._random.sample(fit, len(PLANS[plan])), strict=True))
@@ -100,7 +101,7 @@ class Bookkeeper:
         ask: Ask = {"fund": fund, "at": held.reply["block"], "unit": "base", "exact_digits": True, "form": form}
         note = {"part": plan, "decimals": {token: decimals[token] for token in tokens.values()}}
         policy = {"places": PLACES, "threshold": THRESHOLD, "funds_version": held.reply["funds_version"]}
-        return self._call("assess", ask | policy | {"note": note}).answered
+        return self._call("assess", ask | policy | {"accept_threshold": True, "note": note}).answered
 
 
 def _whole_blocks_of_transfers(page: list[Json]) -> list[Json]:

@@ -5,7 +5,7 @@ from collections import Counter
 from .basics import Json
 from .negative import count_negative
 from .package import unchecked_starts
-from .reconciled import doubts
+from .reconciled import doubts, terms
 from .superseded import false_ether, superseded
 
 
@@ -25,6 +25,7 @@ def claims(document: Json, listed: list[Json] | None) -> str:
         attested.append("the hash of the event's transaction")
     if "report" in document:
         attested.append("the whole report: its rows, wallets, tokens' rules, books, prices, versions and counts")
+        attested += [term for answer in document["report"]["answer"].values() for term in terms(answer)]
     if package := document.get("package"):
         attested.append(f"when the period {package['period']!a} was closed, who prepared its package, and its index")
     if listed is None:

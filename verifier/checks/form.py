@@ -77,29 +77,32 @@ def entry(value: object) -> bool:
     """A booked transaction. An impossible date raises a ValueError, which rejects the file too."""
     if not (isinstance(value, str) and ENTRY(value)):
         return False
-    line, day, first, last, _, _, token_id, amount = value.split(" ")
+    line, day, first, last, _, _, token_id, amount, *_ = value.split(" ")
     is_dated = bool(date.fromisoformat(day)) and 0 <= int(last) - int(first) < 172_800_000 and int(last) < 2**64
     return is_dated and int(line) < 2**32 and (token_id == "-" or ITEM["token_id"](token_id)) and AMOUNT(amount)
 
 
 WHOLE = "(0|[1-9][0-9]{0,19})"
-ENTRY = text(rf"{WHOLE} [0-9]{{4}}(-[0-9][0-9]){{2}} {WHOLE} {WHOLE} (-|0x[0-9a-f]{{64}}) 0x[0-9a-f]{{40}} \S+ \S+")
+DATED = rf"{WHOLE} [0-9]{{4}}(-[0-9][0-9]){{2}} {WHOLE} {WHOLE}"
+ENTRY = text(DATED + r" (-|0x[0-9a-f]{64}) 0x[0-9a-f]{40} \S+ \S+( 0x[0-9a-f]{40})?")
 DECIMAL, SMALL = text(r"(?!-0$)-?(0|[1-9][0-9]*)(\.[0-9]*[1-9])?"), below(2**32)
 CLASS = text("|".join(CLASSES))
 ASSESSMENT: dict[str, Form] = {"class": CLASS, "price": money, "value": money, "gross_value": money}
 ASSESSMENT |= {"summed_rows": SMALL, "negative_rows": SMALL}
+POLICY: dict[str, Form] = {"places": below(256), "truncated": mark, "threshold": money, "accept_threshold": mark}
 MATERIALITY = record(
-    policy=record(
-        {"places": below(256), "truncated": mark, "threshold": money, "prices_sha256": HASH, "exclude_sha256": HASH}
-    ),
+    {"compared_value": money},
+    policy=record(POLICY | {"prices_sha256": HASH, "exclude_sha256": HASH}),
     totals=array(record(count=NUMBER, without_price=NUMBER, net_value=money, gross_value=money, **{"class": CLASS})),
 )
-NAMED = ITEM | {"symbol": STRING, "decimals": below(256)}
+NAMED_WALLETS = record({"summed": mark, "without_wallet": positive}, funds=array(STRING))
+COMPARISON: dict[str, Form] = {"omitted_funds": NUMBER, "materiality": MATERIALITY, "named_wallets": NAMED_WALLETS}
+NAMED = ITEM | {"symbol": STRING, "decimals": below(256), "wallet": ADDRESS, "negative": mark}
 SIDES = {"fund": STRING, "token": ADDRESS, "books": AMOUNT, "chain": AMOUNT, "difference": AMOUNT}
 PLACE = {"block": NUMBER, "time": STRING, "movement": text("in|out|internal|joined|left")}
 CANDIDATES = record(count=NUMBER, lines=array(SMALL), tx_hashes=array(HASH))
 DETAILS = NAMED | ASSESSMENT | {"date": STRING, "tx_hash": HASH, "duplicate_of": SMALL, "candidates": CANDIDATES}
-DETAILS |= {"without_hash": mark}
+DETAILS |= {"without_hash": mark, "wallet_not_owned": mark}
 UNMATCHED = SIDES | {"kind": text("|".join(STEPS)), "lines": array(SMALL)}
 UNPLACED = record(DETAILS, **UNMATCHED)
 PLACED = record(DETAILS | {"tx_index": SMALL, "event_index": SMALL}, **UNMATCHED, **PLACE)
@@ -108,14 +111,14 @@ ANSWERS = {
     "holdings": record(rows=rows("amount")),
     "statement": record(rows=rows("opening in out joined left closing internal"), from_block=NUMBER),
     "reconciliation": record(
-        {"books_hash": HASH, "omitted_funds": NUMBER, "not_in_books": array(STRING), "materiality": MATERIALITY},
+        COMPARISON | {"books_hash": HASH, "not_in_books": array(STRING)},
         rows=rows("books chain difference", ASSESSMENT | {"wallet": ADDRESS}, fund=STRING, kind=KIND),
-        books=array(record(ITEM, fund=STRING, token=ADDRESS, amount=AMOUNT)),
+        books=array(record(ITEM | {"wallet": ADDRESS}, fund=STRING, token=ADDRESS, amount=AMOUNT)),
         books_sha256=HASH,
         matched=NUMBER,
     ),
     "transactions": record(
-        {"omitted_funds": NUMBER, "materiality": MATERIALITY},
+        COMPARISON,
         books_sha256=HASH,
         zone=STRING,
         terms=record(
@@ -220,7 +223,8 @@ def needs_v2(document: Json) -> bool:
 
 def needs_v4(report: Json) -> bool:
     """Whether it has a member that the third format lacks."""
-    return "negative_balances" in report
+    names_wallets = any("named_wallets" in answer for answer in report.get("answer", {}).values())
+    return "negative_balances" in report or report.get("comparison_version", 2) != 2 or names_wallets
 
 
 def needed_format(document: Json) -> str:

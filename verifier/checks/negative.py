@@ -49,14 +49,15 @@ def count_negative(report: Json, block: int) -> int:
     return max(count, int(report.get("negative_balances", 0)))
 
 
-def key(row: Json) -> tuple[str, str, str | None]:
-    return row["fund"], row["token"], row.get("token_id")
+def key(row: Json) -> tuple[str, str, str | None, str | None]:
+    return row["fund"], row["token"], row.get("token_id"), row.get("wallet")
 
 
 def check_negative(report: Json, block: int) -> None:
     """A file that counts negative balances marks just those rows. One that does not marks none."""
     rows, stated = judged_rows(report, block), report.get("negative_balances", 0)
-    are_right = all(is_marked == (is_negative and stated > 0) for is_negative, is_marked in rows)
+    has_marks = stated > 0 or report.get("comparison_version") == 3
+    are_right = all(is_marked == (is_negative and has_marks) for is_negative, is_marked in rows)
     require(are_right, "the rows that are marked as negative are not those with a negative balance")
     marked, has_all_rows = sum(is_marked for _, is_marked in rows), report["answer"].keys() & {"holdings", "statement"}
     require(stated == marked if has_all_rows else stated >= marked, "negative_balances is not the count of its rows")

@@ -10,13 +10,13 @@ STEPS = ["unrecorded", "not_on_chain", "duplicate", "wrong_amount", "wrong_perio
 CLASSES = ["material", "unpriced", "immaterial", "rounding", "excluded"]
 
 
-def account(row: Json) -> tuple[str, str, int]:
-    return row["fund"], row["token"], int(row.get("token_id", -1))
+def account(row: Json) -> tuple[str, str, int, str]:
+    return row["fund"], row["token"], int(row.get("token_id", -1)), row.get("wallet", "")
 
 
-def entry_key(entry: str) -> tuple[str, int, int, bool]:
-    line, *_, token, token_id, amount = entry.split(" ")
-    return token, -1 if token_id == "-" else int(token_id), int(line), int(amount) < 0
+def entry_key(entry: str) -> tuple[str, int, list[str], int, bool]:
+    line, _date, _first, _last, _hash, token, token_id, amount, *wallet = entry.split(" ")
+    return token, -1 if token_id == "-" else int(token_id), wallet, int(line), int(amount) < 0
 
 
 def check_transactions(answer: Json, funds: list[Json]) -> None:
@@ -50,8 +50,11 @@ def check_comparison_version(version: int | None, answer: Json) -> None:
         nets = "netting" in answer.get("terms", {}) or "netted" in answer.get("counts", {})
         fits = not nets and all(row.keys().isdisjoint(["without_hash", "negative_rows"]) for row in answer["rows"])
     else:
-        fits = version == 2 and ("materiality" in answer or "terms" in answer)
+        fits = version in (2, 3) and ("materiality" in answer or "terms" in answer)
+    fits &= version == 3 or "named_wallets" not in answer or answer.keys().isdisjoint(["materiality", "terms"])
     require(fits, "the answer's members are not those of its comparison_version")
+    if version == 3 and "netted" in answer.get("counts", {}):
+        require(answer["terms"].get("netting") == "day", "a row is a day's net amount, which the user did not allow")
 
 
 def is_rounding(row: Json, policy: Json, version: int) -> bool:
@@ -72,7 +75,8 @@ def value_of(amount: str | int, priced: Json) -> Fraction:
 
 
 def check_class(row: Json, policy: Json, version: int, may_round: bool) -> None:
-    is_qualitative, value = row["kind"] == "wallet_not_owned", None
+    is_qualitative = row["kind"] == "wallet_not_owned" or "wallet_not_owned" in row or "negative" in row
+    value = None
     if "price" in row or "value" in row:
         require({"price", "value", "decimals"} <= row.keys(), "a value lacks its price, or a price its value")
         value = value_of(row["difference"], row)
@@ -98,6 +102,21 @@ def check_class(row: Json, policy: Json, version: int, may_round: bool) -> None:
     require(row.get("class") == due and is_summed and is_cut, "a class does not follow from the policy")
 
 
+def is_out_of_proportion(materiality: Json) -> bool:
+    threshold = Fraction(materiality["policy"].get("threshold", 0))
+    return "compared_value" in materiality and threshold * 10 > Fraction(materiality["compared_value"])
+
+
+def check_threshold(materiality: Json, version: int) -> None:
+    policy = materiality["policy"]
+    has_value = version >= 3 and "prices_sha256" in policy
+    needs_value = "accept_threshold" in policy or (version >= 3 and "threshold" in policy)
+    fits = ("compared_value" in materiality) == has_value and (has_value or not needs_value)
+    require(fits, "the value compared is missing or needless")
+    is_allowed = "accept_threshold" in policy or not is_out_of_proportion(materiality)
+    require(is_allowed, "the threshold is above a tenth of the value compared, and the user did not accept that")
+
+
 def check_materiality(answer: Json, version: int, may_round: bool) -> None:
     """Transactions have been matched with their rounding, so none of their breaks is due to it."""
     if "materiality" not in answer:
@@ -107,6 +126,7 @@ def check_materiality(answer: Json, version: int, may_round: bool) -> None:
         return
     policy, classed = answer["materiality"]["policy"], defaultdict(list)
     require(bool(policy), "the policy is empty")
+    check_threshold(answer["materiality"], version)
     for row in answer["rows"]:
         check_class(row, policy, version, may_round)
         classed[row["class"]].append(row)
@@ -125,7 +145,8 @@ def check_materiality(answer: Json, version: int, may_round: bool) -> None:
         require(said == due, "a class's total is not that of its rows")
 
 
-def set_aside(policy: Json, totals: list[Json]) -> dict[str, int]:
+def set_aside(materiality: Json) -> dict[str, int]:
+    policy, totals = materiality["policy"], materiality["totals"]
     counts = {f"differences set aside as {it['class']}": it["count"] for it in totals if it["class"] in CLASSES[2:]}
     small = [it for it in totals if it["class"] in ("immaterial", "rounding")]
     gross = sum(Fraction(it["gross_value"]) for it in small)
@@ -133,15 +154,32 @@ def set_aside(policy: Json, totals: list[Json]) -> dict[str, int]:
         counts["small differences that together reach the threshold, so that the books do not agree"] = sum(
             it["count"] for it in small
         )
+    counts["thresholds above a tenth of the value compared, which the user accepted"] = int(
+        is_out_of_proportion(materiality)
+    )
     return counts
+
+
+def terms(answer: Json) -> list[str]:
+    """What a reconciliation attests of how it was made."""
+    named, materiality, said = answer.get("named_wallets", {}), answer.get("materiality", {}), []
+    if named and "summed" not in named:
+        said.append(f"that the funds compared wallet by wallet are {len(named['funds'])}")
+    if "compared_value" in materiality:
+        threshold = materiality["policy"].get("threshold")
+        beside = f", beside a threshold of {threshold}" if threshold else ""
+        said.append(f"that all that was compared is worth {materiality['compared_value']}{beside}")
+    return said
 
 
 def doubts(answer: Json) -> dict[str, int]:
     """What a reader of a reconciliation is to be warned of."""
-    matches = answer.get("counts", {})
+    matches, named = answer.get("counts", {}), answer.get("named_wallets", {})
     counts = {
         "breaks": sum(row.get("class") not in CLASSES[2:] for row in answer["rows"]),
         "rows that match by amount and date alone": matches.get("without_hash", 0),
         "rows that match as a day's net amount": matches.get("netted", 0),
+        "funds whose wallets were added up": len(named["funds"]) if "summed" in named else 0,
+        "rows that name no wallet, and were compared with their fund's sum": named.get("without_wallet", 0),
     }
-    return counts | (set_aside(**answer["materiality"]) if "materiality" in answer else {})
+    return counts | (set_aside(answer["materiality"]) if "materiality" in answer else {})

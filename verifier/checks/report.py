@@ -5,6 +5,7 @@ from itertools import pairwise
 from .basics import Json, digest, raw, require
 from .negative import check_negative
 from .reconciled import check_comparison_version, check_materiality, check_transactions
+from .wallets import check_wallets_of_balances, check_wallets_of_transactions
 
 
 def rises(entries: list[Json], *names: str) -> bool:
@@ -15,15 +16,6 @@ def rises(entries: list[Json], *names: str) -> bool:
 
 def total(row: Json, names: str) -> int:
     return sum(int(row[name]) for name in names.split())
-
-
-def check_wallets(breaks: list[Json], funds: list[Json], block: int) -> None:
-    holds = ((fund["name"], hold) for fund in funds for hold in fund["wallets"] if hold["from_block"] <= block)
-    owned = {(name, hold["wallet"]) for name, hold in holds if hold["to_block"] is None or block < hold["to_block"]}
-    for row in breaks:
-        require(("wallet" in row) == (row["kind"] == "wallet_not_owned"), "a break's wallet does not fit its kind")
-        if "wallet" in row:
-            require(row["chain"] == "0" and (row["fund"], row["wallet"]) not in owned, "a wallet's break is false")
 
 
 def check_report(report: Json, block: int) -> None:
@@ -43,11 +35,10 @@ def check_report(report: Json, block: int) -> None:
     if kind == "transactions":
         require(rises(answer["decimals"], "token"), "a token's decimals are repeated or out of order")
         check_transactions(answer, funds)
+        check_wallets_of_transactions(answer, funds, has_marks=report.get("comparison_version") == 3)
     elif kind == "reconciliation":
-        check_wallets(lines, funds, block)
-        require(rises(answer["books"], "fund", "token", "token_id"), "the books are out of order")
-        only_zeros = all(entry["amount"] == "0" for entry in answer["books"])
-        require("books_hash" not in answer or only_zeros, "books that are named by their digest list an amount")
+        check_wallets_of_balances(answer, funds, block)
+        require(rises(answer["books"], "fund", "token", "token_id", "wallet"), "the books are out of order")
     else:
         require(len(funds) == 1, "there is not exactly one fund")
         holds = [(hold["from_block"], hold["to_block"]) for hold in funds[0]["wallets"]]

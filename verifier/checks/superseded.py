@@ -1,4 +1,4 @@
-"""What a certificate of 0.5.0 may have let pass by a rule that has been corrected since."""
+"""What a certificate of 0.5.0 or 0.6.0 may have let pass by a rule that has been corrected since."""
 
 from .basics import Json
 
@@ -35,9 +35,17 @@ def of_transactions(answer: Json, report: Json) -> dict[str, int]:
 
 def superseded(answer: Json, report: Json) -> dict[str, int]:
     """The file does not say how its books were read, so all is counted that a rule could have let pass."""
-    if "comparison_version" in report:
+    if report.get("comparison_version") == 3:
         return {}
     classes = [row.get("class") for row in answer["rows"]]
+    if "comparison_version" in report:
+        guessed = 0 if "netting" in answer.get("terms", {}) else answer.get("counts", {}).get("netted", 0)
+        later = "(by a rule of 0.6.0, since corrected: reconcile again)"
+        immaterial = "immaterial differences that may rest on scaled prices or a negative balance"
+        return {
+            f"{immaterial} {later}": classes.count("immaterial"),
+            f"rows that were taken for a day's net amount unasked {later}": guessed,
+        }
     counts = {
         "immaterial differences that may rest on a guessed unit or a wrong price": classes.count("immaterial"),
         "differences that may have been excluded by a symbol": classes.count("excluded"),

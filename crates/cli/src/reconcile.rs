@@ -49,7 +49,7 @@ pub struct Comparison {
     /// What comes first in a date such as 01/02/2026 [default: as the file's other dates show]
     #[arg(long, value_name = "ORDER", requires = "books", conflicts_with = "balances")]
     date_order: Option<DateOrder>,
-    /// The most whose receipts and payments one row with no hash may net [default: as the file shows]
+    /// The most whose receipts and payments one row with no hash may net. A day's net amount needs `day`
     #[arg(long, value_name = "SPAN", value_parser = ["transaction", "day"], requires = "books", conflicts_with = "balances")]
     netting: Option<String>,
     /// The last block in which a booked transaction is looked for, in the form of --at [default: W]
@@ -67,6 +67,12 @@ pub struct Comparison {
     /// A difference that is worth less is immaterial: it is totalled, and is no break
     #[arg(long, value_name = "VALUE", requires = "prices")]
     threshold: Option<Money>,
+    /// Allows a threshold that is above a tenth of the value of all that is compared
+    #[arg(long, requires = "threshold")]
+    accept_threshold: bool,
+    /// Adds up the rows of each fund's wallets, and compares the sums [default: each wallet is compared]
+    #[arg(long, requires = "books")]
+    sum_wallets: bool,
     /// A file with the column token. Those tokens' differences are totalled, and are no breaks
     #[arg(long, value_name = "FILE", requires = "books")]
     exclude: Option<PathBuf>,
@@ -92,6 +98,8 @@ impl Comparison {
         let others = [("prices", &self.prices), ("exclude", &self.exclude)].into_iter();
         let others = others.filter_map(|(name, path)| Some(read_upload(path.as_ref()?).map(|file| (name, file))));
         let call = call.with_files("books", others.collect::<Result<_>>()?).with("places", self.places);
+        let call = call.with("sum_wallets", self.sum_wallets.then_some(true));
+        let call = call.with("accept_threshold", self.accept_threshold.then_some(true));
         Ok(Some(call.with("truncated", self.truncated.then_some(true)).with("threshold", self.threshold.as_ref())))
     }
 }

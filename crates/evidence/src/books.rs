@@ -1,6 +1,9 @@
 //! A reconciliation's books: listed, or if they are many, named by their digest.
 //!
-//! Books differ from the chain only in the breaks, so a replay can make them again, but for their entries of zero.
+//! Books differ from the chain only in the breaks, so a replay can make them again, but for their entries of zero, and
+//! those that name no wallet in a fund that is compared by wallet.
+
+pub mod replay;
 
 use crate::Amount;
 use corvid::{Address, Asset, B256, TokenId};
@@ -18,6 +21,9 @@ pub struct BookEntry {
     pub token: Address,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token_id: Option<TokenId>,
+    /// If it was compared with that wallet's balance, and not with the fund's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
     pub amount: Amount,
 }
 
@@ -35,8 +41,13 @@ pub struct BooksHasher {
 }
 
 impl BooksHasher {
-    /// Entries come in order of fund and then asset.
-    pub fn add(&mut self, fund: &str, Asset { token, token_id }: Asset, amount: impl Display) {
+    /// Entries come in order of fund, asset and wallet.
+    pub fn add(
+        &mut self,
+        fund: &str,
+        (Asset { token, token_id }, wallet): (Asset, Option<Address>),
+        amount: impl Display,
+    ) {
         /// Its members are in canonical order.
         #[derive(Serialize)]
         struct Entry<'a> {
@@ -45,11 +56,16 @@ impl BooksHasher {
             token: Address,
             #[serde(skip_serializing_if = "Option::is_none")]
             token_id: Option<TokenId>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            wallet: Option<Address>,
         }
         self.hash.update(if self.entry.is_empty() { "[" } else { "," });
         self.entry.clear();
-        serde_json::to_writer(&mut self.entry, &Entry { amount: format_args!("{amount}"), fund, token, token_id })
-            .expect("an entry is plain data");
+        serde_json::to_writer(
+            &mut self.entry,
+            &Entry { amount: format_args!("{amount}"), fund, token, token_id, wallet },
+        )
+        .expect("an entry is plain data");
         self.hash.update(&self.entry);
     }
 

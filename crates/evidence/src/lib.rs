@@ -21,6 +21,7 @@ mod tally;
 mod transactions;
 mod verdict;
 mod verify;
+mod wallets;
 
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};

@@ -66,10 +66,11 @@ impl Report {
             Answer::Holdings { .. } | Answer::Statement { .. } => 0,
             // An entry that has no break is the chain's balance.
             Answer::Reconciliation { rows, books, .. } => {
-                let entries = books.iter().filter(|entry| is_negative(&entry.amount) && closes(&entry.fund));
-                let mut agreeing = HashSet::from_iter(entries.map(|entry| (&entry.fund, entry.asset())));
+                let is_judged = |it: &crate::BookEntry| it.wallet.map_or(closes(&it.fund), |it| it != Address::ZERO);
+                let entries = books.iter().filter(|entry| is_negative(&entry.amount) && is_judged(entry));
+                let mut agreeing = HashSet::from_iter(entries.map(|entry| (&entry.fund, entry.asset(), entry.wallet)));
                 for row in rows.iter().filter(|row| row.kind != crate::BreakKind::WalletNotOwned) {
-                    agreeing.remove(&(&row.fund, row.asset()));
+                    agreeing.remove(&(&row.fund, row.asset(), row.wallet));
                 }
                 agreeing.len()
             }

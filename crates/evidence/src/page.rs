@@ -173,6 +173,7 @@ fn lists(report: &Report, block: Height) -> Markup {
             Answer::Reconciliation { matched, .. } => h2 { "Breaks: " (report.breaks()) ". Balances that agree: " (matched) },
             Answer::Transactions(it) => h2 { "Breaks: " (report.breaks()) ". Rows that match: " (it.counts.matched) },
         }
+        @if let Some(named) = report.answer.named_wallets() { p { (named.words()) } }
         (reconciled::totals(report.answer.materiality()))
         (rows(report, block, usize::MAX))
         p { (LEGEND) }
@@ -184,7 +185,7 @@ fn lists(report: &Report, block: Height) -> Markup {
             }
             h2 { "Listed entries of the books: " (books.len()) }
             (table(&["Fund", "Asset"], &["Amount, in the smallest unit"], books.iter().map(|entry| html! {
-                td { (entry.fund) } td { (entry.asset()) } (amounts([&entry.amount], None))
+                td { (entry.fund) } td { (entry.asset()) (reconciled::within(entry.wallet)) } (amounts([&entry.amount], None))
             })))
         }
         @if let Answer::Transactions(it) = &report.answer { (reconciled::lists(it, &report.funds)) }
@@ -283,6 +284,7 @@ fn rest_of_report(report: &Report) -> Value {
             not_in_books: _,
             books_hash,
             materiality: _,
+            named_wallets: _,
             books: _,
         } => {
             json!({"books_sha256": books_sha256, "matched": matched, "omitted_funds": omitted_funds, "books_hash": books_hash})
@@ -297,6 +299,7 @@ fn rest_of_report(report: &Report) -> Value {
                 counts,
                 omitted_funds,
                 materiality: _,
+                named_wallets: _,
                 decimals,
                 rows: _,
                 bridges: _,
@@ -316,7 +319,8 @@ fn rest_of_report(report: &Report) -> Value {
         "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
         "counts_items": counts_items, "comparison_version": comparison_version, "answer": answer, "policy": policy,
         "omits_ether_logs": omits_ether_logs.then_some(true), "funds with no wallet": without_wallets,
-        "negative_balances": negative_balances,
+        "negative_balances": negative_balances, "named_wallets": report.answer.named_wallets(),
+        "compared_value": report.answer.materiality().map(|it| &it.compared_value),
     })
 }
 

@@ -57,6 +57,8 @@ pub struct Replayed {
     pub events: u64,
     /// Standard token events that name the report's wallets and are in no balance or counted by a guess, once for each fund.
     pub unexplained: u64,
+    /// Among those that a reconciliation compared. A certificate up to 0.6.0 does not count them.
+    pub negative_balances: u64,
     /// Whether the endpoint is Ethereum's, and parent hashes lead from its finalized block to the certified one.
     pub is_finalized: bool,
 }
@@ -326,9 +328,9 @@ pub async fn replay(
             if known[1].0 != span.last() {
                 continue;
             }
-            let unexplained =
+            let (unexplained, negative_balances) =
                 whole.tally.check(&source.rules, nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
-            replayed[nth] = Replayed { unexplained, ..whole.read };
+            replayed[nth] = Replayed { unexplained, negative_balances, ..whole.read };
         }
     }
     let finalized =
@@ -369,7 +371,7 @@ mod tests {
         let (mut rules, mut run) = (Rules::default(), Run::default());
         rules.add(report, 0);
         run.push(corvid::Block { header, counts, body: body.to_vec().into() }.into(), Span::single(0), &rules).unwrap();
-        run.tally.check(&rules, 0, report)
+        run.tally.check(&rules, 0, report).map(|counts| counts.0)
     }
 
     #[test]

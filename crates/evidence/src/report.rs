@@ -2,10 +2,10 @@
 
 use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
-use crate::{Amount, BookEntry, Transactions, canonical};
+use crate::{Amount, BookEntry, Transactions, canonical, wallets};
 use corvid::{Address, Asset, B256, Height, TokenId};
 use ledger::TokenRule;
-use reconciliation::{Assessed, Assessment, Materiality, Parts, Version};
+use reconciliation::{Assessed, Assessment, Materiality, NamedWallets, Parts, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Not;
@@ -135,11 +135,13 @@ pub enum Answer {
         /// Their names, which 0.4.0 and earlier gave in its place.
         #[serde(skip_serializing_if = "Option::is_none")]
         not_in_books: Option<Vec<String>>,
-        /// The digest of all the books, if `books` has only their entries of zero.
+        /// The digest of all the books, if `books` has only [some of their entries](crate::books).
         #[serde(skip_serializing_if = "Option::is_none")]
         books_hash: Option<B256>,
         #[serde(skip_serializing_if = "Option::is_none")]
         materiality: Option<Box<Materiality>>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        named_wallets: Option<NamedWallets>,
         books: Vec<BookEntry>,
     },
     Transactions(Box<Transactions>),
@@ -230,7 +232,7 @@ row!(Break {
 
 impl Break {
     fn assessed(&self) -> (Assessed<'_>, &Assessment) {
-        let is_qualitative = self.kind == BreakKind::WalletNotOwned;
+        let is_qualitative = self.kind == BreakKind::WalletNotOwned || self.negative;
         let &Self { ref books, ref chain, decimals, ref assessment, .. } = self;
         let (count, negative) =
             (assessment.summed_rows.map_or(1, u32::from), assessment.negative_rows.map_or(0, u32::from));
@@ -246,7 +248,7 @@ pub enum BreakKind {
     Differs,
     OnlyInBooks,
     OnlyOnChain,
-    /// An entry of the books that is in no other comparison. Only this kind has a `wallet`.
+    /// An entry of the books that is in no other comparison. Other kinds have a `wallet` only if their fund is compared by wallet.
     WalletNotOwned,
 }
 
@@ -263,6 +265,14 @@ impl Answer {
             Self::Holdings { .. } | Self::Statement { .. } => None,
             Self::Reconciliation { materiality, .. } => materiality.as_deref(),
             Self::Transactions(it) => it.materiality.as_ref(),
+        }
+    }
+
+    pub(crate) fn named_wallets(&self) -> Option<&NamedWallets> {
+        match self {
+            Self::Holdings { .. } | Self::Statement { .. } => None,
+            Self::Reconciliation { named_wallets, .. } => named_wallets.as_ref(),
+            Self::Transactions(it) => it.named_wallets.as_ref(),
         }
     }
 
@@ -289,7 +299,7 @@ impl Answer {
             Self::Holdings { rows } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
             Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
             Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.asset(), row.wallet)).collect(),
-            Self::Transactions(it) => it.bridges.iter().map(|row| (&*row.fund, row.asset(), None)).collect(),
+            Self::Transactions(it) => it.bridges.iter().map(|row| (&*row.fund, row.asset(), row.wallet)).collect(),
         }
     }
 
@@ -368,21 +378,35 @@ impl Report {
     /// Whether it has a member that the third format lacks.
     pub(crate) fn needs_v4(&self) -> bool {
         self.negative_balances.is_some()
+            || self.compared_under() >= Version::V3
+            || self.answer.named_wallets().is_some()
     }
 
     pub(crate) fn compared_under(&self) -> Version {
-        if self.comparison_version.is_some() { Version::V2 } else { Version::V1 }
+        match self.comparison_version {
+            None => Version::V1,
+            Some(2) => Version::V2,
+            Some(_) => Version::V3,
+        }
     }
 
-    fn check_comparison_version(&self) -> Result<(), Rejection> {
+    pub(crate) fn is_by_wallet(&self, fund: &Fund) -> bool {
+        self.answer.named_wallets().zip(fund.name.as_ref()).is_some_and(|(named, fund)| named.is_by_wallet(fund))
+    }
+
+    fn check_comparison_version(&self, block: Height) -> Result<(), Rejection> {
         let nets =
             matches!(&self.answer, Answer::Transactions(it) if it.terms.netting.is_some() || it.counts.netted > 0);
         let is_later = |(it, said): (Assessed, &Assessment)| it.may_be_unrelated || said.negative_rows.is_some();
         let fits = match self.comparison_version {
-            Some(version) => version == Version::V2 as u64 && self.answer.is_classed_or_matched(),
+            Some(version) => version == self.compared_under() as u64 && self.answer.is_classed_or_matched(),
             None => !nets && !self.answer.differences().any(is_later),
         };
-        require!(fits, "the answer's members are not those of its comparison_version");
+        let fits_third = match self.compared_under() {
+            Version::V3 => self.negative_balances.is_some() || !self.negative_rows(block).contains(&true),
+            _ => !self.answer.is_classed_or_matched() || self.answer.named_wallets().is_none(),
+        };
+        require!(fits && fits_third, "the answer's members are not those of its comparison_version");
         Ok(())
     }
 
@@ -410,26 +434,6 @@ impl Report {
         named.into_iter().map(String::as_str).collect()
     }
 
-    /// Each break of a wallet must be of one that the listed holds do not cover, and no other break may name one.
-    fn check_wallets_of(&self, rows: &[Break], block: Height) -> Result<(), Rejection> {
-        let claimed = BTreeSet::from_iter(rows.iter().filter_map(|row| Some((Some(&row.fund), row.wallet?))));
-        for fund in &self.funds {
-            let is_claimed = |hold: &&Wallet| claimed.contains(&(fund.name.as_ref(), hold.wallet));
-            if let Some(hold) = fund.wallets.iter().filter(|hold| hold.covers(block)).find(is_claimed) {
-                return Err(Rejection(format!(
-                    "a break says that a fund does not own {:#x}, and it does",
-                    hold.wallet
-                )));
-            }
-        }
-        let is_sound = |row: &Break| match row.kind {
-            BreakKind::WalletNotOwned => row.wallet.is_some() && row.chain.is_zero(),
-            _ => row.wallet.is_none(),
-        };
-        require!(rows.iter().all(is_sound), "a break's wallet or amount on the chain does not fit its kind");
-        Ok(())
-    }
-
     pub(crate) fn check(&self, block: Height) -> Result<(), Rejection> {
         let (keys, signed) = (self.answer.keys(), self.row_count);
         for (nth, pair) in (2u64..).zip(keys.windows(2)) {
@@ -451,7 +455,7 @@ impl Report {
         }
         let shared = self.shared_wallets.as_deref().unwrap_or_default();
         require!(shared.is_sorted_by(|a, b| a.wallet < b.wallet), "a shared wallet is repeated or out of order");
-        self.check_comparison_version()?;
+        self.check_comparison_version(block)?;
         let are_named =
             self.funds.is_sorted_by(|a, b| a.name < b.name) && self.funds.iter().all(|it| it.name.is_some());
         if let Answer::Transactions(transactions) = &self.answer {
@@ -460,10 +464,14 @@ impl Report {
         } else if let Answer::Reconciliation { rows, books, books_hash, materiality, .. } = &self.answer {
             Materiality::check(materiality.as_deref(), self.compared_under(), self.answer.differences(), [])
                 .map_err(Rejection)?;
-            self.check_wallets_of(rows, block)?;
-            let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|entry| entry.amount.is_zero());
+            let named = self.answer.named_wallets();
+            wallets::check_balances((rows, books), named, &self.funds, block)?;
+            let is_summed =
+                |it: &BookEntry| it.wallet.is_none() && named.is_some_and(|named| named.is_by_wallet(&it.fund));
+            let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|it| it.amount.is_zero() || is_summed(it));
             require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");
-            let is_in_order = are_named && books.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
+            let is_in_order =
+                are_named && books.is_sorted_by(|a, b| (&a.fund, a.asset(), a.wallet) < (&b.fund, b.asset(), b.wallet));
             require!(is_in_order, "the funds or the books are unnamed, repeated or out of order");
         } else {
             require!(self.funds.len() == 1, "holdings and statements are of exactly one fund");

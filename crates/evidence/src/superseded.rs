@@ -1,4 +1,4 @@
-//! Finds what a certificate of 0.5.0 let pass by a rule that has been corrected since.
+//! Finds what a certificate of 0.5.0 or 0.6.0 let pass by a rule that has been corrected since.
 //!
 //! Such a file does not say how its books were read. So all is counted that a rule could have let pass.
 
@@ -9,11 +9,38 @@ use ledger::TokenRule;
 use reconciliation::transactions::{Break, Kind};
 use reconciliation::{Class, Version};
 
-/// Each count, with what it counts and what may be wrong.
-pub fn doubts(report: &Report) -> Vec<(u64, &'static str, &'static str)> {
-    if report.compared_under() > Version::V1 {
-        return Vec::new();
+/// A count, with what it counts and what may be wrong.
+type Doubt = (u64, &'static str, &'static str);
+
+pub fn doubts(report: &Report) -> Vec<Doubt> {
+    match report.compared_under() {
+        Version::V1 => of_first_rules(report),
+        Version::V2 => of_second_rules(report),
+        Version::V3 => Vec::new(),
     }
+}
+
+fn of_second_rules(report: &Report) -> Vec<Doubt> {
+    let immaterial = report.answer.differences().filter(|it| it.1.class == Some(Class::Immaterial));
+    let guessed = match &report.answer {
+        Answer::Transactions(it) if it.terms.netting.is_none() => it.counts.netted,
+        _ => 0,
+    };
+    vec![
+        (
+            immaterial.count() as u64,
+            "Differences that are immaterial by rules of 0.6.0, since corrected",
+            "It could take prices in millions, or pass a negative balance. Reconcile the books again",
+        ),
+        (
+            guessed,
+            "Rows that a rule of 0.6.0, since corrected, took for a day's net amount",
+            "The user did not say that the books are kept so. Reconcile them again",
+        ),
+    ]
+}
+
+fn of_first_rules(report: &Report) -> Vec<Doubt> {
     let matched = if let Answer::Transactions(it) = &report.answer { Some(&**it) } else { None };
     let of_class = |class| report.answer.differences().filter(move |it| it.1.class == Some(class)).map(|it| it.0);
     let is_truncated = report.answer.materiality().is_some_and(|it| it.policy.truncated);
@@ -55,7 +82,7 @@ pub fn doubts(report: &Report) -> Vec<(u64, &'static str, &'static str)> {
 }
 
 /// The same for the balances that were made of ether's logs.
-pub fn false_ether(report: &Report, chain: ChainKind) -> (u64, &'static str, &'static str) {
+pub fn false_ether(report: &Report, chain: ChainKind) -> Doubt {
     let may_have_any = !chain.is_corvid() && !report.omits_ether_logs;
     let keys = if may_have_any { report.answer.keys() } else { Vec::new() };
     (

@@ -1,14 +1,16 @@
 //! Recomputes reports from raw events, straight from the definitions in `docs/internals/certificate-format.md`.
 
+use crate::books::{self, replay::Held, replay::Key};
 use crate::rejection::{Rejection, require};
 use crate::transactions::replay::{self, Calendar, Dated, Movements, Wanted};
-use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
+use crate::{Amount, Answer, Fund, Line, Report, Wallet};
 use corvid::echo::{ItemMove, echoes};
 use corvid::token::{ETHER_LOGS, Form};
 use corvid::{Address, Asset, B256, Height, Millis, U256, body::Event, word::Word};
 use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
+use reconciliation::Version;
 use reconciliation::transactions::{Direction, Leg};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +24,8 @@ type FundId = (usize, usize);
 struct Holds {
     fund: FundId,
     holds: Vec<Wallet>,
+    /// The wallet, if the fund's are compared one by one.
+    apart: Option<Address>,
     /// The blocks of the period at which the wallet joins or leaves the fund.
     changes: Vec<Height>,
 }
@@ -133,6 +137,8 @@ pub struct Tally(HashMap<FundId, Sums>, Dated, HashMap<Address, Height>);
 #[derive(Default)]
 struct Sums {
     balances: HashMap<Asset, Amount>,
+    /// Of a fund that is compared by wallet.
+    of_wallets: HashMap<(Asset, Address), Amount>,
     lines: HashMap<Asset, Line>,
     movements: Movements,
     /// Standard token events that name the fund's wallets, and that no rule counts.
@@ -155,7 +161,8 @@ impl Rules {
             for (wallet, holds) in by_wallet {
                 let mut changes: Vec<_> =
                     holds.iter().flat_map(|it| [Some(it.from_block), it.to_block]).flatten().collect();
-                let holds = Holds { fund: (self.reports.len(), fund), holds, changes: Vec::new() };
+                let apart = report.is_by_wallet(listed).then_some(wallet);
+                let holds = Holds { fund: (self.reports.len(), fund), holds, apart, changes: Vec::new() };
                 changes.sort_unstable();
                 changes.dedup();
                 changes.retain(|&at| period.contains(&at) && holds.owns(at) != holds.owns(at - 1));
@@ -232,10 +239,12 @@ impl Rules {
                 let Some((asset, amount)) = asked.read(transfer).filter(|_| block <= until) else { continue };
                 let change = BigInt::from_bytes_be(sign, amount);
                 let sums = tally.0.entry(holds.fund).or_default();
-                let is_internal = || other_side.iter().any(|other| other.fund == holds.fund && other.owns(block));
+                let is_internal =
+                    || other_side.iter().any(|it| (it.fund, it.apart) == (holds.fund, holds.apart) && it.owns(block));
                 if let Some((wanted, _)) = &asked.matched {
                     for &at in holds.changes.iter().filter(|&&at| block < at) {
-                        let carried = &mut sums.movements.carried.entry((at, holds.owns(at), asset)).or_default().0;
+                        let carried =
+                            &mut sums.movements.carried.entry((at, holds.owns(at), asset, holds.apart)).or_default().0;
                         *carried += if holds.owns(at) { change.clone() } else { -&change };
                     }
                     let (tx_hash, &Event { tx_index, event_index, .. }) =
@@ -247,11 +256,22 @@ impl Rules {
                         (_, is_internal) => (!is_internal).then_some(Direction::Out),
                     };
                     let event = Some((tx_index, tx_hash, event_index));
-                    let leg = |direction| Leg { asset, block, time, event, direction, amount: Amount(change.clone()) };
+                    let leg = |direction| Leg {
+                        asset,
+                        wallet: holds.apart,
+                        block,
+                        time,
+                        event,
+                        direction,
+                        amount: Amount(change.clone()),
+                    };
                     sums.movements.transfers.extend(direction.map(leg));
                 }
                 let Some(first) = first else {
                     if block <= last && holds.owns(last) {
+                        if let Some(wallet) = holds.apart {
+                            sums.of_wallets.entry((asset, wallet)).or_default().0 += &change;
+                        }
                         sums.balances.entry(asset).or_default().0 += change;
                     }
                     continue;
@@ -280,9 +300,7 @@ impl Rules {
 }
 
 /// One fund's rows by token, each as the text of its figures.
-type Figures = BTreeMap<Asset, String>;
-
-type Balances<'a> = BTreeMap<Asset, &'a Amount>;
+type Figures = BTreeMap<Key, String>;
 
 impl Sums {
     fn add(&mut self, other: Sums) {
@@ -291,6 +309,7 @@ impl Sums {
         other.erc_721.into_iter().for_each(|(token, more)| *self.erc_721.entry(token).or_default() += more);
         self.movements.add(other.movements);
         other.balances.into_iter().for_each(|(asset, more)| self.balances.entry(asset).or_default().0 += more.0);
+        other.of_wallets.into_iter().for_each(|(key, more)| self.of_wallets.entry(key).or_default().0 += more.0);
         for (asset, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
                 self.lines.entry(asset).or_default();
@@ -302,8 +321,14 @@ impl Sums {
         }
     }
 
-    fn held(&self) -> Balances<'_> {
-        self.balances.iter().filter(|(_, amount)| !amount.is_zero()).map(|(&asset, amount)| (asset, amount)).collect()
+    fn into_held<'a>(self, report: &Report, fund: &'a Fund, last: Height) -> (&'a Fund, Held<'a>, Movements) {
+        let held = Held {
+            fund: name_of(fund),
+            may_be_negative: fund.wallets.iter().any(|hold| hold.wallet.is_zero() && hold.covers(last)),
+            sums: self.balances,
+            wallets: report.is_by_wallet(fund).then_some(self.of_wallets),
+        };
+        (fund, held, self.movements)
     }
 }
 
@@ -312,6 +337,7 @@ impl Tally {
     pub fn size(&self) -> usize {
         let of_fund = |it: &Sums| {
             it.balances.len()
+                + it.of_wallets.len()
                 + it.lines.len()
                 + it.erc_721.len()
                 + it.movements.transfers.len()
@@ -330,13 +356,13 @@ impl Tally {
     /// Compares the `nth` report with its sums, which must be of all blocks through its bound, and forgets them.
     ///
     /// Gives the number of standard token events that name its wallets, and are in no balance or counted by a guess. 0.5.0
-    /// did not count the latter, so a report need not.
-    pub fn check(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<u64, Rejection> {
+    /// did not count the latter, so a report need not. Also gives the number of a reconciliation's negative balances.
+    pub fn check(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<(u64, u64), Rejection> {
         let sums = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund)));
         let uses_both = |token| self.2.get(token).is_some_and(|&first| first <= rules.reports[nth].last);
         let guesses: u64 = sums.clone().flat_map(|it| &it.erc_721).filter(|it| uses_both(it.0)).map(|it| it.1).sum();
         let (all, unread) = sums.fold((0, 0), |(all, unread), it| (all + it.unexplained, unread + it.unread));
-        self.check_rows(rules, nth, report)?;
+        let negative = self.check_rows(rules, nth, report)?;
         if let Some(said) = report.unexplained.filter(|it| it.harmless_version >= COUNTS_STANDARD_EVENTS) {
             let (said, found) = (said.wallet_events, all - unread);
             require!(
@@ -344,89 +370,60 @@ impl Tally {
                 "the certificate counts {said} unexplained events, and the chain has at least {found}"
             );
         }
-        Ok(all + guesses)
+        Ok((all + guesses, negative))
     }
 
-    fn check_rows(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<(), Rejection> {
-        let mut funds = report.funds.iter().enumerate().map(|(fund, listed)| {
-            (listed.name.as_deref().unwrap_or("the wallet"), self.0.remove(&(nth, fund)).unwrap_or_default())
-        });
-        match &report.answer {
-            Answer::Holdings { rows } => funds.try_for_each(|(name, sums)| {
-                let held = sums.held().into_iter().map(|(asset, amount)| (asset, amount.to_string()));
-                compare(name, rows.iter().map(|row| (row.asset(), row.amount.to_string())).collect(), held.collect())
-            }),
-            Answer::Statement { rows, .. } => funds.try_for_each(|(name, sums)| {
-                let figures = |line: &Line| format!("{:?}", line.amounts().map(|amount| &amount.0));
-                let lines = sums.lines.iter().filter(|(_, line)| !line.amounts().into_iter().all(Amount::is_zero));
-                let lines = lines.map(|(&asset, line)| (asset, figures(line)));
-                compare(name, rows.iter().map(|row| (row.asset(), figures(row))).collect(), lines.collect())
-            }),
-            Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
-                reconcile(funds, rows, *matched, books, *books_hash)
+    fn check_rows(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<u64, Rejection> {
+        let sums = (0..).map(|fund| self.0.remove(&(nth, fund)).unwrap_or_default());
+        let mut funds = report.funds.iter().zip(sums);
+        let held = |(fund, sums)| Sums::into_held(sums, report, fund, rules.reports[nth].last);
+        let negative = match &report.answer {
+            Answer::Holdings { rows } => {
+                funds.try_for_each(|(fund, sums)| {
+                    let held = sums.balances.iter().filter(|it| !it.1.is_zero());
+                    let held = held.map(|(&asset, amount)| ((asset, None), amount.to_string()));
+                    let said = rows.iter().map(|row| ((row.asset(), None), row.amount.to_string()));
+                    compare(name_of(fund), said.collect(), held.collect())
+                })?;
+                return Ok(0);
             }
-            Answer::Transactions(said) => replay::check(
-                (said, report.compared_under()),
-                funds.map(|(name, it)| (name, it.balances, it.movements)),
-                (&rules.calendar, &self.1),
-            ),
-        }
+            Answer::Statement { rows, .. } => {
+                funds.try_for_each(|(fund, sums)| {
+                    let figures = |line: &Line| format!("{:?}", line.amounts().map(|amount| &amount.0));
+                    let lines = sums.lines.iter().filter(|(_, line)| !line.amounts().into_iter().all(Amount::is_zero));
+                    let lines = lines.map(|(&asset, line)| ((asset, None), figures(line)));
+                    let said = rows.iter().map(|row| ((row.asset(), None), figures(row)));
+                    compare(name_of(fund), said.collect(), lines.collect())
+                })?;
+                return Ok(0);
+            }
+            Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
+                books::replay::check(funds.map(|it| held(it).1), rows, *matched, books, *books_hash)?
+            }
+            Answer::Transactions(said) => {
+                replay::check((said, report.compared_under()), funds.map(held), (&rules.calendar, &self.1))?
+            }
+        };
+        let is_counted = report.compared_under() >= Version::V3 || report.answer.named_wallets().is_some();
+        let said = report.negative_balances.unwrap_or(if is_counted { 0 } else { negative });
+        require!(said == negative, "the certificate counts {said} negative balances, and the chain gives {negative}");
+        Ok(negative)
     }
 }
 
-/// `funds`, `rows` and `books` are all in order of name.
-fn reconcile<'a>(
-    funds: impl Iterator<Item = (&'a str, Sums)>,
-    mut rows: &[Break],
-    matched: u64,
-    mut books: &[BookEntry],
-    books_hash: Option<B256>,
-) -> Result<(), Rejection> {
-    let (mut agreeing, mut hasher) = (0, BooksHasher::default());
-    for (name, sums) in funds {
-        let (own_rows, listed);
-        (own_rows, rows) = rows.split_at(rows.iter().take_while(|row| row.fund == name).count());
-        (listed, books) = books.split_at(books.iter().take_while(|entry| entry.fund == name).count());
-        // The chain has no say in these, and the offline checks have compared them with the holds.
-        let own_rows = Vec::from_iter(own_rows.iter().filter(|row| row.kind != BreakKind::WalletNotOwned));
-        let (chain, mut booked) = (sums.held(), Balances::new());
-        if books_hash.is_some() {
-            booked.extend(&chain);
-            booked.extend(own_rows.iter().map(|row| (row.asset(), &row.books)));
-            booked.retain(|_, amount| !amount.is_zero());
-        }
-        booked.extend(listed.iter().map(|entry| (entry.asset(), &entry.amount)));
-        booked.iter().for_each(|(&asset, amount)| hasher.add(name, asset, amount));
-        agreeing += reconcile_fund(name, &own_rows, booked, chain)?;
-    }
-    require!(rows.is_empty() && books.is_empty(), "the rows or the books have a fund with no list of wallets");
-    require!(
-        books_hash.is_none_or(|hash| hash == hasher.finish()),
-        "the books with this digest differ from the chain in more than the listed breaks"
-    );
-    require!(matched == agreeing, "the certificate says that {matched} balances agree, and the chain gives {agreeing}");
-    Ok(())
+fn name_of(fund: &Fund) -> &str {
+    fund.name.as_deref().unwrap_or("the wallet")
 }
 
-/// Gives the number of entries that agree.
-fn reconcile_fund(name: &str, rows: &[&Break], books: Balances<'_>, mut chain: Balances<'_>) -> Result<u64, Rejection> {
-    let figures = |kind: BreakKind, books: &Amount, chain: &Amount| format!("{kind:?}, books {books}, chain {chain}");
-    let (zero, mut breaks, mut agreeing) = (Amount::default(), Figures::new(), 0);
-    for (asset, amount) in books {
-        match chain.remove(&asset).map_or((BreakKind::OnlyInBooks, &zero), |held| (BreakKind::Differs, held)) {
-            (_, held) if held == amount => agreeing += 1,
-            (kind, held) => _ = breaks.insert(asset, figures(kind, amount, held)),
-        }
-    }
-    breaks.extend(chain.into_iter().map(|(asset, held)| (asset, figures(BreakKind::OnlyOnChain, &zero, held))));
-    compare(name, rows.iter().map(|row| (row.asset(), figures(row.kind, &row.books, &row.chain))).collect(), breaks)?;
-    Ok(agreeing)
-}
-
-fn compare(fund: &str, certified: Figures, replayed: Figures) -> Result<(), Rejection> {
-    for asset in certified.keys().chain(replayed.keys()) {
-        let [said, found] = [&certified, &replayed].map(|rows| rows.get(asset).map_or("no row", String::as_str));
-        require!(said == found, "for {fund:?} and {asset} the certificate has {said}, and the chain gives {found}");
+pub fn compare(fund: &str, certified: Figures, replayed: Figures) -> Result<(), Rejection> {
+    for key @ (asset, wallet) in certified.keys().chain(replayed.keys()) {
+        let [said, found] = [&certified, &replayed].map(|rows| rows.get(key).map_or("no row", String::as_str));
+        let within = || wallet.map(|it| format!(" in {it:#x}")).unwrap_or_default();
+        require!(
+            said == found,
+            "for {fund:?} and {asset}{} the certificate has {said}, and the chain gives {found}",
+            within()
+        );
     }
     Ok(())
 }

@@ -4,10 +4,10 @@ pub mod replay;
 pub mod words;
 
 use crate::rejection::{Rejection, require};
-use crate::{Bound, Fund};
+use crate::{Bound, Fund, wallets};
 use corvid::{Address, B256, Height};
-use reconciliation::transactions::{Break, Bridge, Counts, Entry, Terms};
-use reconciliation::{Materiality, Version};
+use reconciliation::transactions::{Break, Bridge, Counts, Entry, Netting, Terms};
+use reconciliation::{Materiality, NamedWallets, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,11 +26,13 @@ pub struct Transactions {
     pub omitted_funds: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub materiality: Option<Materiality>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub named_wallets: Option<NamedWallets>,
     /// Of each compared token that has more than the books keep, in order.
     pub decimals: Vec<Decimals>,
     pub rows: Vec<Break>,
     pub bridges: Vec<Bridge>,
-    /// For each of the report's funds, by asset and then by line.
+    /// For each of the report's funds, by asset, wallet and line.
     pub entries: Vec<Vec<Entry>>,
 }
 
@@ -42,26 +44,37 @@ pub struct Decimals {
 }
 
 impl Transactions {
+    /// Each bridge with its breaks, as far as those are in order.
+    pub(crate) fn by_bridge(&self) -> impl Iterator<Item = (&Bridge, &[Break])> {
+        self.bridges.iter().scan(&self.rows[..], |rest, it| {
+            let is_own = |row: &&Break| (&row.fund, row.asset(), row.wallet) == (&it.fund, it.asset(), it.wallet);
+            Some((it, rest.split_off(..rest.iter().take_while(is_own).count())?))
+        })
+    }
+
     pub(crate) fn check(&self, funds: &[Fund], version: Version) -> Result<(), Rejection> {
         let is_in_order = |rows: &Vec<Entry>| rows.is_sorted_by(|a, b| a.place() < b.place());
         require!(
             self.entries.len() == funds.len() && self.entries.iter().all(is_in_order),
             "the entries are repeated, out of order, or not those of the funds"
         );
-        let is_in_order = self.bridges.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
+        let is_in_order =
+            self.bridges.is_sorted_by(|a, b| (&a.fund, a.asset(), a.wallet) < (&b.fund, b.asset(), b.wallet));
         require!(is_in_order, "a bridge is repeated or out of order");
         require!(
             self.decimals.is_sorted_by(|a, b| a.token < b.token),
             "a token's decimals are repeated or out of order"
         );
-        let mut rest = &self.rows[..];
-        for bridge in &self.bridges {
-            let is_own = |row: &&Break| (&row.fund, row.asset()) == (&bridge.fund, bridge.asset());
-            let own;
-            (own, rest) = rest.split_at(rest.iter().take_while(is_own).count());
+        for (bridge, own) in self.by_bridge() {
             require!(bridge.adds_up(own), "the bridge of {:?} and {} does not add up", bridge.fund, bridge.asset());
         }
-        require!(rest.is_empty(), "a break is out of order, or in no bridge");
+        let bridged: usize = self.by_bridge().map(|it| it.1.len()).sum();
+        require!(bridged == self.rows.len(), "a break is out of order, or in no bridge");
+        wallets::check_transactions(self, funds, version >= Version::V3)?;
+        require!(
+            version < Version::V3 || self.counts.netted == 0 || self.terms.netting == Some(Netting::Day),
+            "a row matches as a day's net amount, and the user did not allow that"
+        );
         let assessed = self.rows.iter().map(|row| (row.assessed(), &row.assessment));
         let rounded = self.bridges.iter().filter_map(Bridge::rounded_off);
         Materiality::check(self.materiality.as_ref(), version, assessed, rounded).map_err(Rejection)

@@ -6,7 +6,7 @@ use crate::{Answer, Bound, Claim, Dispute, Extension, Replayed, Report, RuledTok
 use corvid::{B256, ChainKind, Height, Millis};
 use ledger::TokenRule;
 use ledger::warning::{self, Warning};
-use reconciliation::Materiality;
+use reconciliation::{Materiality, NamedWallets};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -214,7 +214,7 @@ fn warnings(report: &Report, (chain, block): (ChainKind, Height), replayed: Opti
     let Unexplained { wallet_events: attested, tokens, .. } = report.unexplained.unwrap_or_default();
     let matches = if let Answer::Transactions(it) = &report.answer { it.counts } else { Default::default() };
     let of_answer = [
-        Warning::NegativeBalances(report.count_negative(block)),
+        Warning::NegativeBalances(report.count_negative(block).max(replayed.map_or(0, |it| it.negative_balances))),
         Warning::MatchedWithoutHash(matches.without_hash),
         Warning::MatchedAsNetAmount(matches.netted),
         Warning::SharedWallets(report.shared_wallets.iter().flatten().count() as u64),
@@ -237,7 +237,8 @@ fn warnings(report: &Report, (chain, block): (ChainKind, Height), replayed: Opti
     ];
     let of_file = of_file.into_iter().chain(superseded::doubts(report)).chain([superseded::false_ether(report, chain)]);
     let of_policy = report.answer.materiality().into_iter().flat_map(Materiality::warnings);
-    let lines = of_policy.chain(breaks).chain(warning::lines(of_answer.into_iter().chain(coin)));
+    let of_wallets = report.answer.named_wallets().and_then(NamedWallets::warning);
+    let lines = of_policy.chain(breaks).chain(of_wallets).chain(warning::lines(of_answer.into_iter().chain(coin)));
     lines.chain(of_file.filter_map(|(count, what, more)| warning::counted(count, what, more))).collect()
 }
 
@@ -333,7 +334,9 @@ fn beyond_replay(report: &Report) -> Vec<String> {
         "The tokens' real balances follow these events. One that moves balances with no event is reported by its events.".into(),
     );
     attested.push("The rows' symbols, decimals and marks are the cluster's, and enter no balance.".into());
+    attested.extend(report.answer.named_wallets().map(NamedWallets::words));
     attested.extend(report.answer.materiality().map(|it| words::attested(&it.policy)));
+    attested.extend(report.answer.materiality().and_then(Materiality::scale));
     attested
 }
 

@@ -3,6 +3,7 @@
 //! `openings` and `emitters` remember what was summed, on the nodes that `keepers` names, and `tokens` applies the rules.
 
 mod answer;
+mod assess;
 mod books;
 mod by_wallet;
 mod crowded;
@@ -28,9 +29,10 @@ mod tokens;
 mod totals;
 mod transactions;
 mod unexplained;
+mod wallet_sheets;
 
 pub use answer::*;
-pub use books::{BookEntry, Books, FundBooks, unbounded};
+pub use books::{BookBalance, BookEntry, Books, FundBooks, unbounded};
 pub use corvid::{Asset, TokenId};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
@@ -46,4 +48,4 @@ pub use sharing::{SharedWallet, shared_wallets};
 pub use sheet::Rows;
 pub use summary::Summary;
 pub use tokens::Rules;
-pub use transactions::{ENTRY_BYTES, TransactionsAnswer, TransactionsQuestion};
+pub use transactions::{ENTRY_BYTES, TransactionsAnswer, TransactionsQuestion, use_wallets};

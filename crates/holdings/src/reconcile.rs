@@ -5,7 +5,7 @@ use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
     Amount, AsOf, BookEntry, Books, Break, BreakKind, FundBooks, Holding, Holdings, HoldingsError, Label, Marks,
-    Reconciliation, Subject, Warnings, unbounded,
+    Reconciliation, Subject, Warnings, long_work,
 };
 use admission::Account;
 use corvid::{Address, Asset, Height};
@@ -16,7 +16,6 @@ use holdings_index::section::rank;
 use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
-use reconciliation::{Assessed, Materiality, Valuation};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use store::blocking;
@@ -29,16 +28,13 @@ const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
 pub const MAX_BREAKS: usize = 2_000_000;
 
-/// What a price and a value add to a break, with their JSON.
-const VALUE_BYTES: usize = 256;
-
 /// A fund's name, and its part of the books.
 type Booked = (String, FundBooks);
 
 /// Some small funds, or one shard of a large one.
 type Batch = (Shard, Vec<(Arc<Definition>, Booked)>);
 
-/// The comparison of one fund, or of a shard of it.
+/// The comparison of one fund, of a shard of it, or of one of its wallets.
 #[derive(Default)]
 struct Compared {
     matched: u64,
@@ -117,6 +113,7 @@ impl Holdings {
 
         let (funds, marked) = (books.funds.len() as u64, Arc::new(Marked(std::array::from_fn(|_| Mutex::default()))));
         let budget = Arc::new(BreakBudget::new(memory, as_of.block));
+        let of_wallets = self.compare_wallets((as_of, &tokens), (&definitions, &books), &marked, &budget).await?;
         let compare_batch = |(shard, batch): Batch| {
             let (tokens, marked, budget) = (future::ok(tokens.clone()), marked.clone(), budget.clone());
             let (definitions, block) =
@@ -131,8 +128,11 @@ impl Holdings {
                 };
                 let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
                     let holds = &definition.stakes;
-                    let booked = (books.owned(shard, holds, block), books.not_owned(shard, holds, block));
-                    let compared = compare(&tokens, &fund, booked, sheet, &marked, &budget)?;
+                    let sums = books.owned(shard, holds, block).filter(|it| it.wallet.is_none());
+                    let booked = (sums.map(|it| (it.asset, it.amount)), books.not_owned(shard, holds, block));
+                    let chain = sheet.rows(&tokens).filter(|row| books.is_summed(row.asset()));
+                    let mut compared = compare(&tokens, (&fund, None), booked, chain, &marked, &budget)?;
+                    compared.warnings.add_wallets(&sheet.warnings);
                     Ok(((fund, shard), compared))
                 };
                 let bytes = sheets.iter().map(Sheet::bytes).sum();
@@ -143,8 +143,41 @@ impl Holdings {
         };
         let batches: Vec<_> = self.batches(as_of, definitions, books).await?.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
-        let compared = stream::iter(batches).buffer_unordered(width).boxed().try_concat().await?;
+        let mut compared = stream::iter(batches).buffer_unordered(width).boxed().try_concat().await?;
+        compared.extend(of_wallets);
         Ok(blocking(move || report(funds, compared, &marked, not_in_books)).await)
+    }
+
+    /// Compares each wallet that a fund owns, if its books are by wallet, whether or not they name that one.
+    async fn compare_wallets(
+        &self,
+        (as_of, tokens): (&AsOf, &Tokens),
+        (definitions, books): (&[Arc<Definition>], &Books),
+        marked: &Arc<Marked>,
+        budget: &Arc<BreakBudget>,
+    ) -> Result<Vec<((String, Shard), Compared)>, HoldingsError> {
+        let (block, funds) = (as_of.block, definitions.iter().zip(&books.funds).filter(|it| it.1.1.is_by_wallet()));
+        let owned = |it: &Definition| it.stakes.iter().filter(|it| it.covers(block)).map(|it| it.wallet).collect_vec();
+        let funds = funds.map(|(it, (fund, books))| (fund.clone(), books.clone(), owned(it))).collect_vec();
+        if funds.is_empty() {
+            return Ok(Vec::new());
+        }
+        let wanted = funds.iter().flat_map(|it| &it.2).map(|&wallet| (block, wallet)).collect();
+        let sheets = self.wallet_sheets((as_of, tokens), wanted, &budget.memory).await?;
+        let (tokens, marked, budget) = (tokens.clone(), marked.clone(), budget.clone());
+        let rows = sheets.values().map(|sheet| sheet.rows(&tokens).len()).sum();
+        long_work(rows, move || {
+            let of_wallet = |fund: &String, books: &FundBooks, wallet: Address| {
+                reconciliation::stop::checkpoint();
+                let chain = sheets[&(block, wallet)].rows(&tokens).filter(|row| !books.is_summed(row.asset()));
+                let booked = (books.of_wallet(wallet), std::iter::empty());
+                let compared = compare(&tokens, (fund, Some(wallet)), booked, chain, &marked, &budget)?;
+                Ok(((fund.clone(), Shard::ALL), compared))
+            };
+            let all = funds.iter().flat_map(|(fund, books, owned)| owned.iter().map(move |&it| (fund, books, it)));
+            all.map(|(fund, books, wallet)| of_wallet(fund, books, wallet)).collect()
+        })
+        .await
     }
 
     async fn batches(
@@ -167,51 +200,20 @@ impl Holdings {
     }
 }
 
-impl Reconciliation {
-    /// Classes and totals the differences that were found between `books` and the chain.
-    pub async fn assess(
-        &mut self,
-        (as_of, books): (&AsOf, &Books),
-        valuation: &Valuation,
-        memory: &Account,
-    ) -> Result<(), HoldingsError> {
-        if valuation.policy.is_exact() {
-            return Ok(());
-        }
-        memory.try_take(self.breaks.len() * VALUE_BYTES).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
-        for rows in Vec::from_iter(self.breaks.chunk_by_mut(|a, b| a.fund == b.fund)) {
-            let (_, holds) = as_of.view.funds.get(&rows[0].fund, as_of.funds).expect("it has been compared");
-            let books = &books.funds[&*rows[0].fund];
-            for row in rows {
-                tokio::task::consume_budget().await;
-                let is_qualitative = row.kind == BreakKind::WalletNotOwned;
-                // A row of zero is taken to have lost an amount with the balance's sign.
-                let is_negative = |part: Amount| if part.is_zero() { row.chain } else { part }.is_negative();
-                let parts = books.parts_of(row.asset(), &holds, as_of.block).map(is_negative);
-                let rows = (!is_qualitative).then(|| parts.collect());
-                let (books, chain, decimals) = (&unbounded(row.books), &unbounded(row.chain), row.label.decimals);
-                let assessed = Assessed { books, chain, decimals, rows, may_be_unrelated: false, is_qualitative };
-                row.assessment = valuation.assess(row.asset(), assessed);
-            }
-        }
-        self.materiality = Materiality::of(&valuation.policy, self.breaks.iter().map(|row| &row.assessment));
-        Ok(())
-    }
-}
-
+/// The books of a fund, or of one of its wallets, against its balances.
 fn compare<'a>(
     tokens: &Tokens,
-    fund: &str,
+    (fund, wallet): (&str, Option<Address>),
     (owned, not_owned): (impl Iterator<Item = (Asset, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
-    chain: Sheet,
+    chain: impl Iterator<Item = Holding>,
     all_marked: &Marked,
     budget: &BreakBudget,
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
-    compared.warnings.add_wallets(&chain.warnings);
     let mut note = |kind, wallet: Option<Address>, books: Amount, held: Holding| {
         marked.extend((held.label.marks != Marks::default()).then_some((held.token, held.label.marks)));
-        if books == held.amount && wallet.is_none() {
+        compared.warnings.negative_balances += u64::from(held.label.negative);
+        if books == held.amount && kind != BreakKind::WalletNotOwned {
             compared.matched += 1;
         } else {
             budget.add(fund, &held.label)?;
@@ -219,24 +221,28 @@ fn compare<'a>(
         }
         Ok::<_, HoldingsError>(())
     };
-    let place = |asset: Asset| (rank(&asset.token), asset.token_id);
-    for pair in owned.merge_join_by(chain.rows(tokens), |books, chain| place(books.0).cmp(&place(chain.asset()))) {
+    for pair in owned.merge_join_by(chain, |books, chain| place(books.0).cmp(&place(chain.asset()))) {
         match pair {
-            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, None, books, chain)?,
+            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, wallet, books, chain)?,
             EitherOrBoth::Left((asset, books)) => unheld.push((asset, books, None)),
-            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, None, Amount::ZERO, chain)?,
+            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, wallet, Amount::ZERO, chain)?,
         }
     }
     unheld.extend(not_owned.map(|(wallet, entry)| (entry.asset(), entry.amount, Some(wallet))));
     let labels = tokens.labels(unheld.iter().map(|it| it.0));
-    for ((Asset { token, token_id }, books, wallet), label) in unheld.into_iter().zip(labels) {
-        let kind = if wallet.is_some() { BreakKind::WalletNotOwned } else { BreakKind::OnlyInBooks };
-        note(kind, wallet, books, Holding { token, token_id, amount: Amount::ZERO, label })?;
+    for ((Asset { token, token_id }, books, foreign), label) in unheld.into_iter().zip(labels) {
+        let kind = if foreign.is_some() { BreakKind::WalletNotOwned } else { BreakKind::OnlyInBooks };
+        note(kind, foreign.or(wallet), books, Holding { token, token_id, amount: Amount::ZERO, label })?;
     }
     compared.breaks.shrink_to_fit();
+    // The parts are sorted side by side, so that only a fund with wallets is still out of order in the report.
     compared.breaks.sort_by_key(|it| (place(it.asset()), it.wallet.as_deref().copied()));
     all_marked.add(&marked);
     Ok(compared)
+}
+
+fn place(asset: Asset) -> impl Ord {
+    (rank(&asset.token), asset.token_id)
 }
 
 fn report(
@@ -253,5 +259,8 @@ fn report(
     let matched = all().map(|part| part.matched).sum();
     let mut breaks = Vec::with_capacity(all().map(|part| part.breaks.len()).sum());
     parts.into_iter().for_each(|(_, compared)| breaks.extend(compared.breaks));
+    for of_fund in breaks.chunk_by_mut(|a: &Break, b| a.fund == b.fund) {
+        of_fund.sort_unstable_by_key(|it| (place(it.asset()), it.wallet.as_deref().copied()));
+    }
     Reconciliation { funds, matched, warnings, breaks, materiality: None, not_in_books }
 }

@@ -1,7 +1,12 @@
 //! Compares booked transactions with the funds' movements. This gathers the chain's side, and `reconciliation` matches the two.
 
+mod wallets;
+
+pub use wallets::use_wallets;
+
 use crate::parts::Asked;
 use crate::reconcile::MAX_BREAKS;
+use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
     AsOf, Holdings, HoldingsError, Marks, Movement, MovementKind, Subject, Warnings, long_work, times, unbounded,
@@ -11,13 +16,14 @@ use corvid::{Address, Asset, B256, Height, Span};
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use reconciliation::Valuation;
 use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Reconciled, Sides, Terms, compare};
+use reconciliation::{NamedWallets, Valuation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use store::blocking;
 use tokio::sync::Semaphore;
+use wallets::Moved;
 
 /// What a row of the books takes, with its share of the matching.
 pub const ENTRY_BYTES: usize = 320;
@@ -33,7 +39,7 @@ const FUNDS_AT_ONCE: usize = 16;
 /// The most stretches of distant blocks in which one fund's hashes are looked for. More are joined.
 const MOST_DISTANT_SPANS: usize = 8;
 
-/// Each fund's rows, by asset and then by line.
+/// Each fund's rows, in the order of their [places](Entry::place).
 pub type Entries = BTreeMap<String, Vec<Entry>>;
 
 #[derive(Clone)]
@@ -43,6 +49,23 @@ pub struct TransactionsQuestion {
     pub valuation: Valuation,
     /// The last block in which a row's movement is looked for.
     pub horizon: Height,
+    /// As [`use_wallets`] gives it.
+    pub named_wallets: Option<NamedWallets>,
+}
+
+impl TransactionsQuestion {
+    fn is_by_wallet(&self, fund: &str) -> bool {
+        self.named_wallets.as_ref().is_some_and(|it| it.is_by_wallet(fund))
+    }
+
+    /// Each fund's movements, as its rows are compared with them.
+    fn legs(&self, moved: Vec<Vec<Moved>>) -> Vec<Vec<Leg>> {
+        let of_fund = |(fund, moved): (&String, Vec<Moved>)| match self.is_by_wallet(fund) {
+            true => wallets::split(moved),
+            false => moved.into_iter().map(|it| it.0).collect(),
+        };
+        self.entries.keys().zip(moved).map(of_fund).collect()
+    }
 }
 
 pub struct TransactionsAnswer {
@@ -81,46 +104,55 @@ impl Holdings {
         let funds = stream::iter(subjects.iter().map(|fund| self.asked(as_of, fund).boxed()).collect_vec());
         let funds: Vec<Asked> = funds.buffered(FUNDS_AT_ONCE).try_collect().await?;
         let tokens = self.tokens(as_of).await?;
-        let (legs, until_block) = self.legs((as_of, &tokens), &funds, question, memory).await?;
+        let (mut legs, near, until_block) = self.legs((as_of, &tokens), &funds, question, memory).await?;
+        let sheets = self.wallets_balances((as_of, &tokens), (&funds, question), (&mut legs, near), memory).await?;
+        let holds = funds.iter().map(|fund| fund.definition.stakes.clone());
+        let sides = itertools::izip!(entries.keys(), &subjects, legs, sheets, holds);
 
         let breaks = Arc::<AtomicUsize>::default();
         let cores = &Semaphore::new(runtime::cores());
-        let of_fund = |((fund, subject), legs): ((&String, _), Vec<Leg>)| {
-            let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
-            let (memory, breaks) = (memory.clone(), breaks.clone());
-            let make_room = move |more: usize| match breaks.fetch_add(more, Relaxed) + more > MAX_BREAKS {
-                true => Err(too_many("breaks")),
-                false => charge(&memory, more * BREAK_BYTES, "breaks"),
-            };
-            let compared = async move {
-                let held = self.holdings(as_of, subject).await?;
-                let rows = legs.len() + question.entries[&fund].len();
-                let work = move || {
-                    let closing = HashMap::from_iter(held.holdings.iter().map(|row| (row.asset(), row.amount)));
-                    let mut seen = Vec::new();
-                    let facts = |asset: Asset| {
-                        seen.push(asset.token);
-                        let (label, closing) = (tokens.label(asset, Marks::default()), closing.get(&asset).copied());
-                        Facts {
-                            symbol: label.symbol,
-                            decimals: label.decimals,
-                            closing: unbounded(closing.unwrap_or_default()),
-                        }
-                    };
-                    let sides = Sides { fund: &fund, entries: &question.entries[&fund], legs };
-                    Ok::<_, HoldingsError>((
-                        compare(sides, (&question.terms, &question.valuation), facts, make_room)?,
-                        seen,
-                        held.warnings,
-                    ))
+        let of_fund =
+            |(fund, subject, legs, sheets, holds): (&String, _, Vec<Leg>, Vec<(Address, Sheet)>, Arc<[_]>)| {
+                let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
+                let (memory, breaks) = (memory.clone(), breaks.clone());
+                let make_room = move |more: usize| match breaks.fetch_add(more, Relaxed) + more > MAX_BREAKS {
+                    true => Err(too_many("breaks")),
+                    false => charge(&memory, more * BREAK_BYTES, "breaks"),
                 };
-                let _core = cores.acquire().await;
-                long_work(rows, work).await
+                let compared = async move {
+                    let held = self.holdings(as_of, subject).await?;
+                    let rows = legs.len() + question.entries[&fund].len();
+                    let work = move || {
+                        let mut closing =
+                            HashMap::from_iter(held.holdings.iter().map(|it| ((it.asset(), None), it.amount)));
+                        for (wallet, sheet) in &sheets {
+                            closing.extend(sheet.rows(&tokens).map(|it| ((it.asset(), Some(*wallet)), it.amount)));
+                        }
+                        let mut seen = Vec::new();
+                        let facts = |asset: Asset, wallet| {
+                            seen.push(asset.token);
+                            let (label, closing) =
+                                (tokens.label(asset, Marks::default()), closing.get(&(asset, wallet)).copied());
+                            Facts {
+                                symbol: label.symbol,
+                                decimals: label.decimals,
+                                closing: unbounded(closing.unwrap_or_default()),
+                            }
+                        };
+                        let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);
+                        let sides = Sides { fund: &fund, owns, entries: &question.entries[&fund], legs };
+                        Ok::<_, HoldingsError>((
+                            compare(sides, (&question.terms, &question.valuation), facts, make_room)?,
+                            seen,
+                            held.warnings,
+                        ))
+                    };
+                    let _core = cores.acquire().await;
+                    long_work(rows, work).await
+                };
+                compared.boxed()
             };
-            compared.boxed()
-        };
-        let mut each =
-            stream::iter(entries.keys().zip(&subjects).zip(legs).map(of_fund).collect_vec()).buffered(FUNDS_AT_ONCE);
+        let mut each = stream::iter(sides.map(of_fund).collect_vec()).buffered(FUNDS_AT_ONCE);
         let (mut all, mut seen, mut warnings) =
             (Compared::default(), HashSet::<Address>::default(), Warnings::default());
         while let Some((compared, own_tokens, own_warnings)) = each.try_next().await? {
@@ -134,43 +166,44 @@ impl Holdings {
         marked.values().for_each(|&marks| warnings.count_token(marks));
         let period = Span::new(terms.from_block, terms.to_block + 1);
         let blocks = times::first_blocks(&*self.store, &as_of.view, period, all.dates().collect()).await?;
-        Ok(TransactionsAnswer {
-            result: all.finish(terms, |date| blocks.get(&date).copied()),
-            until_block,
-            tokens,
-            marked,
-            warnings,
-        })
+        let result = all.finish(terms, |date| blocks.get(&date).copied());
+        warnings.negative_balances = result.negative_balances;
+        Ok(TransactionsAnswer { result, until_block, tokens, marked, warnings })
     }
 
-    /// Each fund's movements in and near the period, and those further off whose hashes its books have. Also the last block of them all.
+    /// Each fund's movements in and near the period, and those further off whose hashes its books have. Also the near blocks,
+    /// and the last block of them all.
     async fn legs(
         &self,
         (as_of, tokens): (&AsOf, &Tokens),
         funds: &[Asked],
         question: &Arc<TransactionsQuestion>,
         memory: &Account,
-    ) -> Result<(Vec<Vec<Leg>>, Height), HoldingsError> {
+    ) -> Result<(Vec<Vec<Leg>>, Span, Height), HoldingsError> {
         let (all, reach) = (Span::new(0, question.horizon + 1), question.terms.reach());
         let edges = [*reach.start(), reach.end() + 1];
         let blocks = times::first_blocks(&*self.store, &as_of.view, all, edges.into()).await?;
         let [start, end] = edges.map(|edge| blocks.get(&edge).copied().unwrap_or(all.end));
         let charge = |count: usize| charge(memory, count * LEG_BYTES, "movements");
         let near = funds.iter().map(|fund| (fund, vec![Span::new(start, end)])).collect();
-        let legs = self.movements_of((as_of, tokens), near, &charge, leg).await?;
+        let moved = self.movements_of((as_of, tokens), near, &charge, leg).await?;
 
-        let question = question.clone();
-        let (unknown, mut legs) = blocking(move || (unknown_hashes(&question, &legs), legs)).await;
+        let own = question.clone();
+        let (unknown, mut legs) = blocking(move || {
+            let legs = own.legs(moved);
+            (unknown_hashes(&own, &legs), legs)
+        })
+        .await;
         let sides = [Span::new(0, start), Span::new(end, all.end)];
         let located = stream::iter(unknown.iter().map(|it| self.locate(as_of, it, sides).boxed()).collect_vec());
         let distant = funds.iter().zip(located.buffered(FUNDS_AT_ONCE).collect::<Vec<_>>().await).collect();
         let (distant, mut last) = (self.movements_of((as_of, tokens), distant, &charge, leg).await?, end - 1);
-        for ((legs, mut more), unknown) in legs.iter_mut().zip(distant).zip(unknown) {
+        for ((legs, mut more), unknown) in legs.iter_mut().zip(question.legs(distant)).zip(unknown) {
             more.retain(|leg| leg.tx_hash().is_some_and(|hash| unknown.contains(&hash)));
             last = more.iter().fold(last, |last, leg| last.max(leg.block));
             legs.append(&mut more);
         }
-        Ok((legs, last))
+        Ok((legs, Span::new(start, end), last))
     }
 
     /// The blocks of `sides` that may have some transactions.
@@ -196,7 +229,7 @@ fn unknown_hashes(question: &TransactionsQuestion, legs: &[Vec<Leg>]) -> Vec<Has
     question.entries.values().zip(legs).map(of_fund).collect()
 }
 
-fn leg(movement: Movement) -> Leg {
+fn leg(movement: Movement) -> Moved {
     let (direction, amount) = match movement.kind {
         MovementKind::In => (Direction::In, movement.amount),
         MovementKind::Out => (Direction::Out, -movement.amount),
@@ -206,5 +239,6 @@ fn leg(movement: Movement) -> Leg {
     };
     let event = || Some((movement.tx_index?, movement.tx_hash?, movement.event_index?));
     let (block, time) = (movement.block, movement.time.as_millisecond().unsigned_abs());
-    Leg { asset: movement.asset(), block, time, event: event(), direction, amount: unbounded(amount) }
+    let (asset, parties) = (movement.asset(), movement.sender.zip(movement.recipient).map(Into::into));
+    (Leg { asset, wallet: None, block, time, event: event(), direction, amount: unbounded(amount) }, parties)
 }

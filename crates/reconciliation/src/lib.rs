@@ -10,18 +10,22 @@ mod rounding;
 pub mod stop;
 pub mod transactions;
 mod verdict;
+mod wallets;
 
 pub use amount::Amount;
-pub use materiality::{Assessed, Assessment, Class, Materiality, Policy, Total, Valuation, by_value};
+pub use materiality::{Assessed, Assessment, Class, Materiality, Policy, Total, Valuation, Worth, by_value};
 pub use money::Money;
 pub use rounding::{Parts, Rounding};
 pub use verdict::Verdict;
+pub use wallets::NamedWallets;
 
 /// Of the rules. A certificate is checked and replayed under those by which it was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Version {
     /// Those of 0.5.0.
     V1 = 1,
-    #[default]
+    /// Those of 0.6.0.
     V2,
+    #[default]
+    V3,
 }

@@ -25,6 +25,9 @@ pub struct Policy {
     /// A difference that is worth less is immaterial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threshold: Option<Money>,
+    /// Whether the user allows a threshold that is [out of proportion](Materiality::is_out_of_proportion).
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub accept_threshold: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prices_sha256: Option<B256>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -112,7 +115,7 @@ pub struct Assessed<'a> {
     pub rows: Option<Parts>,
     /// Whether only their likeness ties the two sides together, so that one may be invented and the other omitted.
     pub may_be_unrelated: bool,
-    /// Whether it matters however small it is, as the claim to a stranger's wallet does.
+    /// Whether it matters however small it is, as the claim to a stranger's wallet and a negative balance do.
     pub is_qualitative: bool,
 }
 
@@ -156,12 +159,36 @@ impl Valuation {
         if self.policy.is_exact() {
             return Assessment::default();
         }
-        let is_excluded = [asset, asset.token.into()].iter().any(|key| self.excluded.contains(key));
-        self.policy.assess(self.version, it, self.price(asset), is_excluded)
+        self.policy.assess(self.version, it, self.price(asset), self.is_excluded(asset))
+    }
+
+    fn is_excluded(&self, asset: Asset) -> bool {
+        [asset, asset.token.into()].iter().any(|key| self.excluded.contains(key))
+    }
+
+    /// Whether it adds to a [`Worth`], if its decimals are known.
+    pub fn counts(&self, asset: Asset) -> bool {
+        self.price(asset).is_some() && !self.is_excluded(asset)
+    }
+
+    /// That of so many base units in the books, and on the chain.
+    pub fn worth(&self, asset: Asset, decimals: Option<u8>, sides: [Amount; 2]) -> Worth {
+        let priced = self.price(asset).filter(|_| !self.is_excluded(asset)).zip(decimals);
+        priced.map(|priced| Worth(sides.map(|amount| value_of(amount.0, priced)))).unwrap_or_default()
     }
 
     pub(crate) fn price(&self, asset: Asset) -> Option<&Money> {
         self.prices.get(&asset).or_else(|| self.prices.get(&asset.token.into()))?.as_ref()
+    }
+}
+
+/// The value of all that was compared, in the books and on the chain. What is unpriced or excluded is not in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Worth([Money; 2]);
+
+impl std::ops::AddAssign for Worth {
+    fn add_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, more)| sum.0 += more.0);
     }
 }
 
@@ -183,13 +210,21 @@ pub struct Total {
 #[serde(deny_unknown_fields)]
 pub struct Materiality {
     pub policy: Policy,
+    /// The larger side of the [`Worth`], if there are prices. 0.6.0 and earlier gave none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub compared_value: Option<Money>,
     /// Of each class that has a difference, in the order of [`Class`].
     pub totals: Vec<Total>,
 }
 
 impl Materiality {
     /// `None` for an exact comparison.
-    pub fn of(policy: &Policy, all: impl Iterator<Item = impl Borrow<Assessment>>) -> Option<Self> {
+    pub fn of(policy: &Policy, worth: &Worth, all: impl Iterator<Item = impl Borrow<Assessment>>) -> Option<Self> {
+        let compared_value = policy.prices_sha256.and(worth.0.iter().max().cloned());
+        (!policy.is_exact()).then(|| Self { policy: policy.clone(), compared_value, totals: Self::totals(all) })
+    }
+
+    fn totals(all: impl Iterator<Item = impl Borrow<Assessment>>) -> Vec<Total> {
         let mut totals = BTreeMap::new();
         for it in all {
             let &Assessment { class: Some(class), ref value, gross_value: ref of_both, .. } = it.borrow() else {
@@ -204,7 +239,25 @@ impl Materiality {
                 total.gross_value.0 += of_both.as_ref().unwrap_or(value).0.abs();
             }
         }
-        (!policy.is_exact()).then(|| Self { policy: policy.clone(), totals: totals.into_values().collect() })
+        totals.into_values().collect()
+    }
+
+    /// Whether the threshold is above a tenth of the value compared, as it mostly is if the prices are in thousands.
+    pub fn is_out_of_proportion(&self) -> bool {
+        let both = self.policy.threshold.as_ref().zip(self.compared_value.as_ref());
+        both.is_some_and(|(threshold, value)| &threshold.0 * BigDecimal::from(10) > value.0)
+    }
+
+    /// The same, unless the user has accepted that.
+    pub fn lacks_consent(&self) -> bool {
+        self.is_out_of_proportion() && !self.policy.accept_threshold
+    }
+
+    /// The value compared beside the threshold, for a reader.
+    pub fn scale(&self) -> Option<String> {
+        let threshold = self.policy.threshold.as_ref().map(|it| format!(" The threshold is {it}."));
+        let value = self.compared_value.as_ref()?.in_cents();
+        Some(format!("At these prices, all that was compared is worth {value}.{}", threshold.unwrap_or_default()))
     }
 
     /// The gross value of the immaterial differences and the rounding, if together they reach the threshold. The books then
@@ -224,8 +277,8 @@ impl Materiality {
         ))
     }
 
-    /// Checks that each row's class and value, and the totals, follow from the policy. Prices and exclusions are taken as given.
-    /// The totals also have the differences that are `in_no_row`.
+    /// Checks that each row's class and value, and the totals, follow from the policy. Prices, exclusions and the value
+    /// compared are taken as given. The totals also have the differences that are `in_no_row`.
     pub fn check<'a>(
         stated: Option<&Self>,
         version: Version,
@@ -240,9 +293,22 @@ impl Materiality {
             }
         }
         let differences = rows.map(|row| Cow::Borrowed(row.1)).chain(in_no_row.into_iter().map(Cow::Owned));
-        match stated.and_then(|all| Self::of(&all.policy, differences)).as_ref() == stated {
-            true => Ok(()),
-            false => Err("the totals of the classes are not those of the rows".into()),
+        stated.map_or(Ok(()), |all| all.check_sums(version, differences))
+    }
+
+    fn check_sums(&self, version: Version, all: impl Iterator<Item = impl Borrow<Assessment>>) -> Result<(), String> {
+        let Self { policy, compared_value, totals } = self;
+        let has_value = version >= Version::V3 && policy.prices_sha256.is_some();
+        if policy.is_exact() || Self::totals(all) != *totals {
+            Err("the totals of the classes are not those of the rows".into())
+        } else if compared_value.is_some() != has_value
+            || (!has_value && (policy.accept_threshold || (version >= Version::V3 && policy.threshold.is_some())))
+        {
+            Err("the value compared is missing or needless".into())
+        } else if self.lacks_consent() {
+            Err("the threshold is above a tenth of the value compared, and the user did not accept that".into())
+        } else {
+            Ok(())
         }
     }
 }

@@ -28,6 +28,10 @@ impl Materiality {
             };
             format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
         });
-        set_aside.chain(self.warning())
+        let accepted = self
+            .scale()
+            .filter(|_| self.is_out_of_proportion())
+            .map(|scale| format!("The user accepted a threshold that is above a tenth of the value compared. {scale}"));
+        set_aside.chain(self.warning()).chain(accepted)
     }
 }

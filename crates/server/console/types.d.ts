@@ -192,8 +192,9 @@ interface Total {
   gross_value: string;
 }
 
+type Materiality = { policy: { threshold?: string }; compared_value?: string; totals: Total[] };
 type BreakKind = "unrecorded" | "not_on_chain" | "duplicate" | "wrong_amount" | "wrong_period";
-type Sides = Token & Record<"fund" | "books" | "chain" | "difference", string> & { token_id?: string };
+type Sides = Token & Record<"fund" | "books" | "chain" | "difference", string> & { token_id?: string; wallet?: string };
 type Bridge = Sides & Record<BreakKind | "rounding", string> & { first_divergent_block?: number };
 
 interface Unmatched extends Sides, Assessed {
@@ -206,6 +207,7 @@ interface Unmatched extends Sides, Assessed {
   movement?: string;
   duplicate_of?: number;
   without_hash?: boolean;
+  wallet_not_owned?: boolean;
   candidates?: { count: number; lines: number[]; tx_hashes: string[] };
 }
 
@@ -267,7 +269,8 @@ type Reconciled<Row> = Answer & {
   matched: number;
   breaks: Row[];
   set_aside?: Row[];
-  materiality?: { policy: { threshold?: string }; totals: Total[] };
+  materiality?: Materiality;
+  named_wallets?: { funds: string[]; summed?: boolean };
   not_in_books: string[];
   shared_wallets: SharedWallet[];
 };

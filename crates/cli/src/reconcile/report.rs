@@ -3,7 +3,7 @@
 use crate::print::{Format, table};
 use anyhow::Result;
 use api::rows::{Rows, text};
-use reconciliation::{Materiality, Money};
+use reconciliation::{Materiality, Money, NamedWallets};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::HashSet;
@@ -39,8 +39,12 @@ pub struct Shown {
 impl Shown {
     pub fn print(&self, format: Format, mut reply: Value, warnings: &[String]) -> Result<()> {
         let warnings = String::from_iter(warnings.iter().map(|warning| format!("WARNING: {warning}\n")));
-        let (summary, is_table) = (warnings + &self.summary(&reply), format == Format::Table);
         let materiality = Option::<Materiality>::deserialize(&reply["materiality"])?;
+        let wallets = Option::<NamedWallets>::deserialize(&reply["named_wallets"])?.filter(|it| !it.summed);
+        // A warning says so if the wallets were added up, or the threshold is out of proportion.
+        let scale = materiality.as_ref().filter(|it| !it.is_out_of_proportion()).and_then(Materiality::scale);
+        let terms = String::from_iter(wallets.map(|it| it.words()).into_iter().chain(scale).map(|line| line + "\n"));
+        let (summary, is_table) = (warnings + &terms + &self.summary(&reply), format == Format::Table);
         if format == Format::Json {
             format.print(&reply, &Rows::pick(&Value::Null, ""))?;
             return format.remark(&summary);
@@ -49,13 +53,19 @@ impl Shown {
         let mut take = |list: &str| if let Value::Array(rows) = reply[list].take() { rows } else { Vec::new() };
         let (mut rows, mut bridges) = (take("breaks"), take("bridges"));
         rows.extend(take("set_aside").into_iter().filter(|_| self.all));
-        let key = |row: &Value| ["fund", "token", "token_id"].map(|field| text(&row[field]));
+        let key = |row: &Value| ["fund", "token", "token_id", "wallet"].map(|field| text(&row[field]));
         let listed: HashSet<_> = rows.iter().map(key).collect();
         bridges.retain(|bridge| self.all || listed.contains(&key(bridge)));
 
         let columns = if is_of_transactions { TRANSACTION_COLUMNS[usize::from(is_table)] } else { BALANCE_COLUMNS };
-        let columns = [columns, if materiality.is_some() { " class value" } else { "" }].concat();
-        let bridges = pick(bridges, BRIDGE_COLUMNS[usize::from(is_table)], is_table);
+        // A file keeps its columns' places, and the screen has no room for those that say nothing.
+        let last = |names: &[&str]| {
+            let is_shown = |name: &&&str| !is_table || rows.iter().chain(&bridges).any(|row| !row[**name].is_null());
+            String::from_iter(names.iter().filter(is_shown).map(|name| format!(" {name}")))
+        };
+        let marks = last(if is_of_transactions { &["wallet", "negative"] } else { &["negative"] });
+        let columns = [columns, if materiality.is_some() { " class value" } else { "" }, &marks].concat();
+        let bridges = pick(bridges, &[BRIDGE_COLUMNS[usize::from(is_table)], &marks].concat(), is_table);
         if self.bridges {
             format.print_unwarned(&reply, &bridges)?;
         } else {
@@ -148,6 +158,7 @@ fn note(row: &Value) -> String {
             let lines = if lines.is_empty() { lines } else { format!(" lines {lines}") };
             format!("one of {}:{lines} {hashes}", candidates["count"]).trim_end().into()
         }
+        _ if row["wallet_not_owned"] == true => "the fund does not own the wallet".into(),
         (Some(line), _) => format!("repeats line {line}"),
         (_, Some(carried @ ("joined" | "left"))) => format!("a wallet {carried}"),
         (_, Some("internal")) => "an internal transfer".into(),

@@ -3,6 +3,7 @@
 use super::{amount, amounts, table, token};
 use crate::report::Label;
 use crate::{Fund, Transactions};
+use corvid::Address;
 use maud::{Markup, html};
 use reconciliation::transactions::{Break, Bridge, Candidates, Place};
 use reconciliation::{Assessment, Materiality};
@@ -20,6 +21,14 @@ pub fn assessment(Assessment { class, price, value, gross_value, summed_rows, ne
     }
 }
 
+pub fn within(wallet: Option<Address>) -> Markup {
+    html! { @if let Some(wallet) = wallet { " in " (format!("{wallet:#x}")) } }
+}
+
+fn negative(is_marked: bool) -> Markup {
+    html! { @if is_marked { " " b { "(negative balance)" } } }
+}
+
 pub fn totals(materiality: Option<&Materiality>) -> Markup {
     html! {
         @if let Some(Materiality { totals, .. }) = materiality {
@@ -30,6 +39,7 @@ pub fn totals(materiality: Option<&Materiality>) -> Markup {
                 @for value in [&it.net_value, &it.gross_value] { td.number { (value.in_cents()) small { (value) } } }
             })))
             p { "Only the material and the unpriced differences are breaks. All are listed." }
+            @if let Some(scale) = materiality.and_then(Materiality::scale) { p { (scale) } }
             @if let Some(warning) = materiality.and_then(Materiality::warning) { p { b { (warning) } } }
         }
     }
@@ -42,7 +52,9 @@ pub fn breaks<'a>(rows: impl Iterator<Item = &'a Break>) -> Markup {
             Label { asset: row.asset(), symbol: row.symbol.as_deref(), decimals: row.decimals, marks: [false; 2] };
         let about = html! {
             td.caption colspan="3" {
-                bdi.name { (row.fund) } ": " (token(label)) ": " b { (STEPS[row.kind as usize]) } (assessment(&row.assessment))
+                bdi.name { (row.fund) } ": " (token(label)) (within(row.wallet))
+                @if row.wallet_not_owned { ", which the fund does not own" }
+                ": " b { (STEPS[row.kind as usize]) } (assessment(&row.assessment)) (negative(row.negative))
                 @if !row.lines.is_empty() { br; "In the books:" (lines(&row.lines)) }
                 @if let Some(date) = &row.date { ", dated " (date) }
                 @if let Some(line) = row.duplicate_of { ", repeats line " (line) }
@@ -67,7 +79,7 @@ fn bridge(it: &Bridge) -> impl Iterator<Item = Markup> {
     let label = Label { asset: it.asset(), symbol: it.symbol.as_deref(), decimals: it.decimals, marks: [false; 2] };
     let about = html! {
         td.caption colspan="2" {
-            bdi.name { (it.fund) } ": " (token(label))
+            bdi.name { (it.fund) } ": " (token(label)) (within(it.wallet)) (negative(it.negative))
             @if let Some(block) = it.first_divergent_block { ": first diverges in block " (block) }
             @if let Some(price) = &it.price { br; "Its rounding is valued at the price " (price) }
         }
@@ -81,7 +93,8 @@ fn bridge(it: &Bridge) -> impl Iterator<Item = Markup> {
 /// The bridges, and the books.
 pub fn lists(Transactions { bridges, entries, .. }: &Transactions, funds: &[Fund]) -> Markup {
     let all = || funds.iter().zip(entries).flat_map(|(fund, rows)| rows.iter().map(move |row| (fund, row)));
-    let heading = "Line, date, its first and last millisecond, hash, token, item, and amount in the smallest unit";
+    let heading =
+        "Line, date, its first and last millisecond, hash, token, item, amount in the smallest unit, and any wallet";
     html! {
         h2 { "Bridges: " (bridges.len()) }
         (table(&["Step"], &["Amount"], bridges.iter().flat_map(bridge)))

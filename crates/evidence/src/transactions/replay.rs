@@ -1,9 +1,10 @@
 //! Collects a fund's movements from raw events, and matches the certificate's entries with them again.
 
 use super::Transactions;
-use crate::Amount;
+use crate::books::replay::Held;
 use crate::rejection::{Rejection, require};
-use corvid::{Asset, B256, Height, Millis};
+use crate::{Amount, Fund};
+use corvid::{Address, Asset, B256, Height, Millis};
 use foldhash::{HashMap, HashSet};
 use reconciliation::transactions::{Break, Bridge, Compared, Direction, Facts, Leg, Sides, compare};
 use reconciliation::{Assessment, Valuation, Version};
@@ -32,8 +33,8 @@ impl Wanted {
 #[derive(Default)]
 pub struct Movements {
     pub transfers: Vec<Leg>,
-    /// What wallets add to the balance as they join or leave.
-    pub carried: HashMap<(Height, bool, Asset), Amount>,
+    /// What wallets add to the balance as they join or leave: each by itself, if the fund is compared by wallet.
+    pub carried: HashMap<(Height, bool, Asset, Option<Address>), Amount>,
 }
 
 impl Movements {
@@ -87,12 +88,12 @@ impl Dated {
     }
 }
 
-/// `funds` gives each one's name, closing balances and movements.
+/// `funds` gives each one's holds, closing balances and movements. Gives the number of compared balances that are impossible.
 pub fn check<'a>(
     (said, version): (&Transactions, Version),
-    funds: impl Iterator<Item = (&'a str, HashMap<Asset, Amount>, Movements)>,
+    funds: impl Iterator<Item = (&'a Fund, Held<'a>, Movements)>,
     (calendar, dated): (&Calendar, &Dated),
-) -> Result<(), Rejection> {
+) -> Result<u64, Rejection> {
     let terms = &said.terms;
     require!(terms.from_block > 0 || terms.after_ms < Some(dated.times[&0]), "the period starts after block 0");
     // Prices and exclusions bear on no match, and the classes have been checked offline.
@@ -100,19 +101,23 @@ pub fn check<'a>(
     let (valuation, mut all) = (Valuation { policy, version, ..Valuation::default() }, Compared::default());
     let decimals = HashMap::from_iter(said.decimals.iter().map(|it| (it.token, it.decimals)));
     let labels = HashMap::from_iter(said.bridges.iter().map(|it| (it.asset(), (&it.symbol, it.decimals))));
-    for ((fund, closing, Movements { transfers: mut legs, carried }), entries) in funds.zip(&said.entries) {
-        let carried = carried.into_iter().map(|((block, has_joined, asset), amount)| {
+    for ((listed, held, Movements { transfers: mut legs, carried }), entries) in funds.zip(&said.entries) {
+        let carried = carried.into_iter().map(|((block, has_joined, asset, wallet), amount)| {
             let direction = if has_joined { Direction::Joined } else { Direction::Left };
-            Leg { asset, block, time: dated.times[&block], event: None, direction, amount }
+            Leg { asset, wallet, block, time: dated.times[&block], event: None, direction, amount }
         });
         legs.extend(carried.filter(|leg| terms.reach().contains(&leg.time)));
-        let facts = |asset: Asset| {
+        let facts = |asset: Asset, wallet: Option<Address>| {
             let listed = decimals.get(&asset.token).copied().filter(|_| asset.token_id.is_none());
             let (symbol, decimals) = labels.get(&asset).copied().unwrap_or((&None, listed));
-            Facts { symbol: symbol.clone(), decimals, closing: closing.get(&asset).cloned().unwrap_or_default() }
+            let of_wallet = |wallet| held.wallets.as_ref()?.get(&(asset, wallet));
+            let closing = wallet.map_or_else(|| held.sums.get(&asset), of_wallet).cloned().unwrap_or_default();
+            Facts { symbol: symbol.clone(), decimals, closing }
         };
-        let Ok(compared) =
-            compare(Sides { fund, entries, legs }, (terms, &valuation), facts, |_| Ok::<_, Infallible>(()));
+        let holds = listed.wallets.iter().filter(|it| terms.meets(it.from_block, it.to_block));
+        let owned = HashSet::from_iter(holds.map(|it| it.wallet));
+        let sides = Sides { fund: held.fund, owns: &|wallet| owned.contains(&wallet), entries, legs };
+        let Ok(compared) = compare(sides, (terms, &valuation), facts, |_| Ok::<_, Infallible>(()));
         all.append(compared);
     }
     let found =
@@ -120,7 +125,7 @@ pub fn check<'a>(
     let unassessed = |row: &Break| Break { assessment: Assessment::default(), ..row.clone() };
     same("break", said.rows.iter().map(unassessed), found.rows.iter().map(unassessed))?;
     same("bridge", said.bridges.iter().map(|it| Bridge { price: None, ..it.clone() }), found.bridges)?;
-    same("counts", [said.counts], [found.counts])
+    same("counts", [said.counts], [found.counts]).map(|()| found.negative_balances)
 }
 
 fn same<T: PartialEq + serde::Serialize>(

@@ -24,7 +24,7 @@ impl Transactions {
 }
 
 /// What the policy rests on.
-pub fn attested(Policy { places, truncated, threshold, prices_sha256, exclude_sha256 }: &Policy) -> String {
+pub fn attested(Policy { places, truncated, threshold, prices_sha256, exclude_sha256, .. }: &Policy) -> String {
     let kept = if *truncated { "cut" } else { "rounded" };
     let from_file = |what: &str, sha256: B256| format!(" The {what} come from the file whose SHA-256 is {sha256:x}.");
     let parts = [

@@ -1,5 +1,7 @@
 //! Certificates of transactions, and of a reconciliation under a policy.
 
+pub mod by_wallet;
+
 use crate::replay::serve;
 use crate::world::{BOUND, FUND, GOLD, LEAD, WORLD, file, holdings, reconciliation};
 use corvid::{B256, ChainKind, Height, Span, U256, body};
@@ -163,7 +165,7 @@ fn truncated_books_above_the_chain_verify_only_under_the_first_rules_and_with_a_
 #[tokio::test]
 async fn each_version_is_replayed_under_its_own_rules() {
     let url = serve(&WORLD.chain).await;
-    for (draft, warnings) in paired().into_iter().zip([4, 0]) {
+    for (draft, warnings) in paired().into_iter().zip([4, 1]) {
         let signed = verify(&file(draft), &WORLD.keys()).unwrap();
         let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
         evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await.unwrap();

@@ -34,9 +34,11 @@ fn python(files: &[&[u8]], keys: &Keys, options: &[&str]) -> Output {
     output
 }
 
-fn under_each_version() -> [Draft; 5] {
+fn under_each_version() -> impl Iterator<Item = Draft> {
     let [first, second] = paired();
     [rounded("15"), first, second, of_first_version(overstated(json!({}))), overstated(json!({"negative_rows": 3}))]
+        .into_iter()
+        .chain(crate::matched::by_wallet::drafts())
 }
 
 #[test]

@@ -26,10 +26,11 @@ async fn replay(answer: Answer, url: &str) -> Result<Replayed, ReplayError> {
 async fn true_reports_are_proved_from_every_event() {
     let url = serve(&WORLD.chain).await;
     let events = WORLD.log.headers[..=BOUND as usize].iter().map(|header| u64::from(header.event_count)).sum();
-    for answer in [holdings(), statement(), reconciliation(), reconciliation_by_digest()] {
+    let answers = [holdings(), statement(), reconciliation(), reconciliation_by_digest()];
+    for (answer, negative_balances) in answers.into_iter().zip([0, 0, 1, 1]) {
         assert_eq!(
             replay(answer, &url).await.unwrap(),
-            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED, is_finalized: false }
+            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED, negative_balances, is_finalized: false }
         );
     }
 }

@@ -30,7 +30,7 @@ const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a
 pub const UNEXPLAINED: u64 = 4;
 
 /// Twice the largest transfer, below zero.
-const OVERDRAWN: &str = "-231584178474632390847141970017375815706539969331281128078915168015826259279870";
+pub const OVERDRAWN: &str = "-231584178474632390847141970017375815706539969331281128078915168015826259279870";
 
 pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
 
@@ -70,13 +70,16 @@ pub fn amount(text: &str) -> Amount {
     text.parse().unwrap()
 }
 
+/// Under the rules of 0.6.0.
 fn report(answer: Answer) -> Report {
     let holds = [(1, 0, Some(150)), (1, 140, None), (2, 120, None), (3, 0, Some(200))];
     let wallets = holds.map(|(nth, from_block, to_block)| Wallet { wallet: wallet(nth), from_block, to_block });
     let funds = vec![Fund { name: Some(FUND.into()), wallets: wallets.into() }];
     let shared = |nth, other_funds| SharedWallet { wallet: wallet(nth), funds: vec![FUND.into()], other_funds };
     let rules = [(LEAD, TokenRule::Wrapped), (TIN, TokenRule::NonFungible)];
+    let report = Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2);
     Report {
+        comparison_version: report.comparison_version.and(Some(2)),
         tokens_version: Some(3),
         funds_digest: Some(B256::repeat_byte(0xd1)),
         tokens_digest: Some(B256::repeat_byte(0xd2)),
@@ -84,7 +87,7 @@ fn report(answer: Answer) -> Report {
         token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).into()),
         unexplained: Some(Unexplained { wallet_events: UNEXPLAINED, tokens: 1, harmless_version: 2 }),
         shared_wallets: Some(vec![shared(1, 1), shared(2, 7001)]),
-        ..Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2)
+        ..report
     }
 }
 
@@ -116,7 +119,8 @@ pub fn statement() -> Answer {
 }
 
 pub fn reconciliation() -> Answer {
-    let entry = |token, booked| BookEntry { fund: FUND.into(), token, token_id: None, amount: amount(booked) };
+    let entry =
+        |token, booked| BookEntry { fund: FUND.into(), token, token_id: None, wallet: None, amount: amount(booked) };
     let row = |token, kind, figures: [&str; 3]| {
         let [books, chain, difference] = figures.map(amount);
         Break { fund: FUND.into(), token, kind, books, chain, difference, ..Break::default() }
@@ -134,6 +138,7 @@ pub fn reconciliation() -> Answer {
         not_in_books: None,
         books_hash: None,
         materiality: None,
+        named_wallets: None,
         books: vec![entry(GOLD, "81203"), entry(TIN, "1")],
     }
 }
@@ -150,7 +155,7 @@ pub fn reconciliation_with_other_names() -> Answer {
 pub fn reconciliation_by_digest() -> Answer {
     let mut answer = reconciliation();
     let Answer::Reconciliation { books, books_hash, matched, rows, .. } = &mut answer else { unreachable!() };
-    let zero = |token| BookEntry { fund: FUND.into(), token, token_id: None, amount: amount("0") };
+    let zero = |token| BookEntry { fund: FUND.into(), token, token_id: None, wallet: None, amount: amount("0") };
     books.insert(1, zero(LEAD));
     books.push(zero(Address::repeat_byte(0xa4)));
     (*matched, rows[1].kind) = (2, BreakKind::Differs);
@@ -223,7 +228,7 @@ impl World {
                 rows.push(Line { token, token_id, opening, inflow, joined, left, closing, ..Line::default() });
             }
             Answer::Reconciliation { books, matched, .. } => {
-                books.push(BookEntry { fund: FUND.into(), token, token_id, amount: amount("530") });
+                books.push(BookEntry { fund: FUND.into(), token, token_id, wallet: None, amount: amount("530") });
                 *matched += 1;
             }
             Answer::Transactions(_) => unreachable!(),

@@ -312,7 +312,7 @@ impl Trial {
         assert_eq!(report.breaks, []);
         let skipped = self.skipped(as_of);
         let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(&stakes)).sum();
-        let tokens: BTreeSet<Address> = books.compared(as_of).map(|(_, asset, _)| asset.token).collect();
+        let tokens: BTreeSet<Address> = books.compared(as_of).map(|(_, it)| it.asset.token).collect();
         let tokens = tokens.intersection(&skipped.contracts).count() as u64;
         assert_eq!(report.warnings.undecoded, Undecoded { wallet_events, tokens });
         assert_eq!(report.matched, books.compared(as_of).count() as u64);

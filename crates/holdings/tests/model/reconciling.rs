@@ -53,7 +53,7 @@ async fn an_entry_in_a_wallet_that_the_fund_does_not_own_at_the_block_is_a_break
         let expected =
             [(ONE, STRANGER, "0".into())].into_iter().chain(others.iter().map(|&it| (TOKEN, it, "1".into())));
         assert_eq!(found, Vec::from_iter(expected), "at block {block}");
-        let compared = Vec::from_iter(books.compared(&as_of).map(|(_, asset, sum)| (asset.token, sum.to_string())));
+        let compared = Vec::from_iter(books.compared(&as_of).map(|(_, it)| (it.asset.token, it.amount.to_string())));
         assert_eq!(compared, Vec::from_iter((!owned.is_empty()).then(|| (TOKEN, owned.len().to_string()))));
     }
 }

@@ -2,9 +2,9 @@
 
 use crate::ImportError;
 use corvid::Address;
-use holdings::{Amount, Break};
+use holdings::{Amount, Break, BreakKind};
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 /// The significant digits that a spreadsheet keeps.
 pub const KEPT: usize = f64::DIGITS as usize;
@@ -13,6 +13,8 @@ pub const KEPT: usize = f64::DIGITS as usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Round {
     pub token: Address,
+    /// Its place among the books' wallets, counted from 1. 0 if the row names none.
+    pub wallet: u32,
     pub line: u32,
     /// How many zeros may stand for other digits.
     pub zeros: u8,
@@ -30,8 +32,9 @@ static POWERS_OF_TEN: LazyLock<Vec<Amount>> = LazyLock::new(|| {
 /// What the file alone cannot show: a true amount may be round.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct DigitsCheck {
-    /// By fund, in token order.
+    /// By fund, in order of token and wallet.
     pub(super) round: BTreeMap<String, Vec<Round>>,
+    pub(super) wallets: Arc<[Address]>,
     /// How many amounts have more significant digits than are kept. Each speaks against a spreadsheet having cut the column.
     pub(super) long: usize,
 }
@@ -49,9 +52,11 @@ impl DigitsCheck {
 
     /// The first line of the round amounts behind a break, if it is smaller than what they may have lost together.
     fn line_of_cut(&self, row: &Break) -> Option<u32> {
-        let all = self.round.get(&*row.fund).filter(|_| row.wallet.is_none())?;
-        let own =
-            || all[all.partition_point(|it| it.token < row.token)..].iter().take_while(|it| it.token == row.token);
+        let all = self.round.get(&*row.fund).filter(|_| row.kind != BreakKind::WalletNotOwned)?;
+        let wallet = row.wallet.as_deref().map(|it| self.wallets.binary_search(it).map(|nth| nth as u32 + 1));
+        let wallet = wallet.transpose().ok()?;
+        let rest = &all[all.partition_point(|it| (it.token, it.wallet) < (row.token, wallet.unwrap_or(0)))..];
+        let own = || rest.iter().take_while(|it| it.token == row.token && wallet.is_none_or(|own| own == it.wallet));
         let most_lost = own().fold(Amount::ZERO, |sum, it| sum + POWERS_OF_TEN[usize::from(it.zeros)]);
         own().map(|it| it.line).min().filter(|_| row.difference.max(-row.difference) < most_lost)
     }

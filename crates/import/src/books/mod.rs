@@ -44,6 +44,7 @@ const TOKEN: Column = Column::required(
     &["token address", "contract address", "contract", "token", "asset", "token symbol", "symbol", "ticker"],
 );
 const TOKEN_ID: Column = Column::optional("token_id", &["token_id", "item id", "nft id"]).of(Holds::Ids);
+const WALLET: Column = Column::optional("wallet", &["wallet", "wallet address"]);
 const SYMBOL: Column = Column::optional("symbol", &["token symbol", "symbol", "ticker", "token", "asset"]);
 const DECIMALS: Column = Column::optional("decimals", &["decimals", "token decimals"]).of(Holds::Decimals);
 
@@ -52,7 +53,7 @@ const COLUMNS: [Column; 8] = [
     TOKEN,
     Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of(Holds::Amounts),
     TOKEN_ID,
-    Column::optional("wallet", &["wallet", "wallet address"]),
+    WALLET,
     SYMBOL,
     DECIMALS,
     Column::optional("as_of", &["as_of", "as at", "as of date", "as of block"]).of(Holds::Blocks),
@@ -185,6 +186,7 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
         digits.round.extend((!round.is_empty()).then(|| (fund.clone(), round)));
         books.funds.insert(fund, entries);
     }
+    digits.wallets = wallets;
     let assumed_unit = shared.amounts.assumed_unit();
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
@@ -343,8 +345,10 @@ fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<(Vec<Bo
             *sum = add(*sum, row.amount).ok_or_else(|| ImportError::at(last, format!("the sum {TOO_LONG}")))?;
         }
     }
-    let round = |&Balance { token, line, zeros, .. }| (zeros > 0).then_some(Round { token, line, zeros });
-    let (round, mut entries) = (rows.iter().filter_map(round).collect(), Vec::with_capacity(rows.len()));
+    let round =
+        |&Balance { token, wallet, line, zeros, .. }| (zeros > 0).then_some(Round { token, wallet, line, zeros });
+    let (mut round, mut entries) = (Vec::from_iter(rows.iter().filter_map(round)), Vec::with_capacity(rows.len()));
+    round.sort_by_key(|it| (it.token, it.wallet));
     entries.extend(rows.into_iter().map(|Balance { token, token_id, amount, wallet, .. }| BookEntry {
         token,
         token_id,

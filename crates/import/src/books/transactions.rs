@@ -3,7 +3,9 @@
 use super::amounts::Amounts;
 use super::lists::{FundNames, TokenNames};
 use super::unit::{Difference, Small, is_telling};
-use super::{DECIMALS, EachAmount, File, LeftOut, Lists, SYMBOL, TOKEN, TOKEN_ID, Unit, UnitCheck, digits, is_total};
+use super::{
+    DECIMALS, EachAmount, File, LeftOut, Lists, SYMBOL, TOKEN, TOKEN_ID, Unit, UnitCheck, WALLET, digits, is_total,
+};
 use crate::cell::{self, Cell};
 use crate::dates::{DateOrder, Written};
 use crate::header::{Column, Holds, same_words};
@@ -17,7 +19,7 @@ use reconciliation::transactions::{Entry, Kind, Netting, Reconciled, When};
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-const COLUMNS: [Column; 11] = [
+const COLUMNS: [Column; 12] = [
     crate::funds::FUND,
     Column::required(
         "date",
@@ -32,6 +34,7 @@ const COLUMNS: [Column; 11] = [
     Column::optional("tx_hash", &["tx_hash", "transaction hash", "txn hash", "hash", "txid"]),
     SYMBOL,
     DECIMALS,
+    WALLET,
 ];
 
 /// The words for a receipt, and those for a payment. An asset's account is debited with what comes in.
@@ -49,7 +52,7 @@ pub struct Conventions {
 
 #[derive(Debug)]
 pub struct TransactionsFile {
-    /// In base units, under the funds' registered names. Each fund's are by asset and then by line.
+    /// In base units, under the funds' registered names. Each fund's are in the order of their [places](Entry::place).
     pub funds: BTreeMap<String, Vec<Entry>>,
     pub left_out: LeftOut,
     pub doubts: Doubts,
@@ -68,7 +71,7 @@ pub struct Doubts {
 
 impl Doubts {
     /// Refuses the file if its wrong amounts show that it is in the other unit, or that it has lost digits. Also if
-    /// it would pass only in a unit, or by a netting, that is neither stated nor shown.
+    /// it would pass only in a unit that is neither stated nor shown, or by a netting that is not stated.
     pub fn judge(&self, result: &Reconciled, has_exact_digits: bool) -> Result<(), ImportError> {
         let wrong = result.rows.iter().filter(|row| row.kind == Kind::WrongAmount);
         let wrong = Vec::from_iter(wrong.filter_map(|row| {
@@ -84,10 +87,10 @@ impl Doubts {
             let is_proved = |fund: &str| result.matched_by_fund.get(fund) > self.silent_rows.get(fund);
             assumed.judge_assumed(small_differences(result), is_proved)?;
         }
-        if let Some(line) = result.doubtful_net_row.filter(|_| !self.states_netting) {
-            let cause = "this row matches only as the net amount of a day's receipts and payments, which could also hide an \
-                         omission, and its fund's other rows do not show that it is kept so: state whether a row may net \
-                         a day (--netting day) or only one transaction (--netting transaction)";
+        if let Some(line) = result.first_net_row.filter(|_| !self.states_netting) {
+            let cause = "this row matches only as the net amount of a day's receipts and payments, which could also hide a \
+                         slip and an omission: state whether a row may net a day (--netting day) or only one transaction \
+                         (--netting transaction)";
             return Err(ImportError::at(line.into(), cause));
         }
         let cut = wrong.into_iter().filter(|(_, it)| !has_exact_digits && digits::may_be_cut(it.books, it.chain));
@@ -187,15 +190,15 @@ impl<'a> Reader<'a> {
         Self { shared, funds: FundNames::new(lists), tokens: TokenNames::new(lists), entries, totals, long_amounts }
     }
 
-    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 11]) -> Result<(), String> + Send {
+    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 12]) -> Result<(), String> + Send {
         |line, cells| self.take(line, cells)
     }
 
-    fn take(&mut self, line: u64, cells: [Cell<'_>; 11]) -> Result<(), String> {
-        let [fund, date, token, token_id, amount, debit, credit, direction, tx_hash, symbol, decimals] = cells;
+    fn take(&mut self, line: u64, cells: [Cell<'_>; 12]) -> Result<(), String> {
+        let [fund, date, token, token_id, amount, debit, credit, direction, tx_hash, symbol, decimals, wallet] = cells;
         let has_amount = [amount, debit, credit].iter().any(|cell| !cell.is_nil());
-        if has_amount && is_total(fund, token, tx_hash, &self.funds, &self.tokens) {
-            let label = [fund, date, token, tx_hash, symbol].map(|cell| cell.text).join(" ");
+        if has_amount && [tx_hash, wallet].iter().all(|&it| is_total(fund, token, it, &self.funds, &self.tokens)) {
+            let label = [fund, date, token, tx_hash, wallet, symbol].map(|cell| cell.text).join(" ");
             self.totals.push((line, label.trim().into()));
             return Ok(());
         }
@@ -209,6 +212,7 @@ impl<'a> Reader<'a> {
             when,
             tx_hash: (!tx_hash.is_nil()).then(|| tx_hash.parse(hash)).transpose()?,
             asset,
+            wallet: (!wallet.is_nil()).then(|| wallet.parse(cell::address)).transpose()?,
             amount: holdings::unbounded(amount),
         };
         self.entries.resize_with(self.entries.len().max(nth + 1), Vec::new);

@@ -96,8 +96,8 @@ pub struct UnitCheck {
 
 impl UnitCheck {
     pub fn new(assumed: Unit, books: &Books) -> Self {
-        let totals = books.funds.values().flat_map(FundBooks::totals);
-        Self { assumed, booked: totals.filter(|(_, amount)| !amount.is_zero()).count() }
+        let balances = books.funds.values().flat_map(FundBooks::balances);
+        Self { assumed, booked: balances.filter(|it| !it.amount.is_zero()).count() }
     }
 
     /// Refuses the books if the other unit would fix more breaks than there are balances that agree.

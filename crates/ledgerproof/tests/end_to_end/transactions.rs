@@ -3,6 +3,7 @@
 mod long_work;
 mod planted;
 mod styles;
+mod wallets;
 
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::{SMALL_CHAIN, World};
@@ -122,7 +123,7 @@ async fn rounded_books_with_a_spreadsheets_date_are_read_by_the_token_list_of_th
     let prices = site.write("prices.csv", "token,price\nCASH,2")?;
     for date in ["45747", "3/31/2025"] {
         let books = site.write("books.csv", &format!("fund,As Of Date,token,amount\nOak,{date},CASH,0.25"))?;
-        let policy = ["--places", "2", "--prices", text(&prices), "--threshold", "1"];
+        let policy = ["--places", "2", "--prices", text(&prices), "--threshold", "1", "--accept-threshold"];
         let reply = verdict(admin, &[&["reconcile", text(&books), "--period", "Q1"][..], &policy].concat()).await?;
         assert_eq!(["books", "value", "class"].map(|it| &reply["set_aside"][0][it]), ["250000", "0.5", "immaterial"]);
         assert_refused(

@@ -1,10 +1,9 @@
-//! One fund's rows and movements of one asset, and what has become of each. Both are named by their places in it.
+//! One fund's or wallet's rows and movements of one asset, and what has become of each. Both are named by their places in it.
 
-use super::netting::{NetRows, offset_without_round_trips};
 use super::{Counts, Entry, Kind, Leg, Terms};
 use crate::stop::checkpoint;
-use crate::{Parts, Rounding, Version};
-use num_bigint::{BigInt, Sign};
+use crate::{Amount, Parts, Rounding, Version};
+use num_bigint::{BigInt, BigUint, Sign};
 
 /// The most rows that are added up for one movement, unless a hash or their date ties them together. The rounding of no more is
 /// allowed for even then, or enough rows would hide any error.
@@ -36,7 +35,8 @@ pub struct Context {
     pub version: Version,
     /// Whether some row is dated outside the period, so that the file was not cut to it.
     pub goes_beyond: bool,
-    pub has_daily_rows: bool,
+    /// Whether each row is taken to stand for a whole day.
+    pub is_daily: bool,
 }
 
 pub struct Account<'a> {
@@ -53,7 +53,8 @@ pub struct Account<'a> {
     pub inferred: Vec<Inferred>,
     /// The books less the chain, over all that is settled in the period.
     pub rounded_off: BigInt,
-    pub net_rows: NetRows,
+    /// The line of the first row that was matched as a day's net amount.
+    pub first_net_row: Option<u32>,
     /// All but those that follow from `row_states`.
     counts: Counts,
 }
@@ -72,7 +73,7 @@ impl<'a> Account<'a> {
             findings: Vec::new(),
             inferred: Vec::new(),
             rounded_off: BigInt::ZERO,
-            net_rows: NetRows::default(),
+            first_net_row: None,
             counts: Counts::default(),
         }
     }
@@ -154,11 +155,8 @@ impl<'a> Account<'a> {
     }
 
     /// Notes a row that stands for transactions which offset one another.
-    pub fn note_net_row(&mut self, row: usize, legs: &[usize]) {
-        let is_telling = !self.rows[row].amount.is_zero()
-            && !self.by_transaction(legs).any(|legs| self.agree(&[row], legs))
-            && offset_without_round_trips(self.needing_rows(legs).map(|legs| self.sum_moved(&legs)));
-        self.net_rows.add(self.rows[row].line, is_telling);
+    pub fn note_net_row(&mut self, row: usize) {
+        self.first_net_row = self.first_net_row.into_iter().chain([self.rows[row].line]).min();
         self.counts.netted += u64::from(self.is_booked_inside[row]);
     }
 
@@ -214,6 +212,20 @@ impl<'a> Account<'a> {
 
     pub fn is_exact(&self) -> bool {
         self.findings.is_empty() && self.rounded_off == BigInt::ZERO
+    }
+
+    /// What the books and the chain have of these in the period.
+    pub fn in_period(&self, rows: impl Iterator<Item = usize>, legs: impl Iterator<Item = usize>) -> (BigInt, BigInt) {
+        let booked = rows.filter(|&row| self.is_booked_inside[row]).map(|row| self.booked(row));
+        (booked.sum(), legs.filter(|&leg| self.is_inside(leg)).map(|leg| self.moved(leg)).sum())
+    }
+
+    /// All that came and went in the period, without signs: by the books, and on the chain.
+    pub fn turnover(&self) -> [Amount; 2] {
+        let rows = (0..self.rows.len()).filter(|&row| self.is_booked_inside[row]);
+        let legs = (0..self.legs.len()).filter(|&leg| self.is_inside(leg) && !self.legs[leg].is_internal());
+        let booked: BigUint = rows.map(|row| self.booked(row).magnitude()).sum();
+        [booked, legs.map(|leg| self.moved(leg).magnitude()).sum()].map(|sum| Amount(sum.into()))
     }
 
     pub fn counts(&self) -> Counts {

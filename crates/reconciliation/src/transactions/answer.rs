@@ -2,21 +2,26 @@
 
 use super::Direction;
 use crate::materiality::value_of;
-use crate::{Amount, Assessed, Assessment, Class, Materiality, Money, Policy};
+use crate::{Amount, Assessed, Assessment, Class, Materiality, Money, Policy, Worth};
 use corvid::{Address, Asset, B256, Height, TokenId};
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Not;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reconciled {
     pub counts: Counts,
-    /// Every break, whatever its class, by fund, asset and time.
+    /// Every break, whatever its class, by fund, asset, wallet and time.
     pub rows: Vec<Break>,
-    /// One for each fund and asset that has a break or a difference, in that order.
+    /// One for each fund, asset and wallet that has a break or a difference, in that order.
     pub bridges: Vec<Bridge>,
-    /// The line of the first row that matches only as a day's net amount, in books that do not show that they are kept so.
-    pub doubtful_net_row: Option<u32>,
+    /// The line of the first row that matches only as a day's net amount. That counts only if the user has allowed it.
+    pub first_net_row: Option<u32>,
+    /// Of all that came and went in the period.
+    pub worth: Worth,
+    /// How many of the compared balances are negative on the chain, at either end of the period.
+    pub negative_balances: u64,
     /// Each fund's part of [`Counts::matched`].
     pub matched_by_fund: BTreeMap<String, u64>,
 }
@@ -24,7 +29,7 @@ pub struct Reconciled {
 impl Reconciled {
     pub fn materiality(&self, policy: &Policy) -> Option<Materiality> {
         let rounded = Vec::from_iter(self.bridges.iter().filter_map(Bridge::rounded_off));
-        Materiality::of(policy, self.rows.iter().map(|row| &row.assessment).chain(&rounded))
+        Materiality::of(policy, &self.worth, self.rows.iter().map(|row| &row.assessment).chain(&rounded))
     }
 }
 
@@ -44,7 +49,7 @@ pub struct Counts {
     pub need_no_row: u64,
 }
 
-fn is_zero(count: &u64) -> bool {
+pub(crate) fn is_zero(count: &u64) -> bool {
     *count == 0
 }
 
@@ -96,6 +101,15 @@ pub struct Break {
     pub token: Address,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token_id: Option<TokenId>,
+    /// If its rows name one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
+    /// Whether the fund does not own that at any block of the period.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub wallet_not_owned: bool,
+    /// Whether its bridge [is marked so](Bridge::negative).
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub negative: bool,
     pub kind: Kind,
     /// Of its rows in the file.
     pub lines: Vec<u32>,
@@ -113,7 +127,7 @@ pub struct Break {
     /// `books - chain`.
     pub difference: Amount,
     /// Whether it is a wrong amount whose row and movement were paired only for being alike.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, skip_serializing_if = "Not::not")]
     pub without_hash: bool,
     /// The line that a duplicate repeats.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -137,7 +151,8 @@ impl Break {
     /// Rounding has been allowed for in the matching.
     pub fn assessed(&self) -> Assessed<'_> {
         let &Self { ref books, ref chain, decimals, without_hash, .. } = self;
-        Assessed { books, chain, decimals, rows: None, may_be_unrelated: without_hash, is_qualitative: false }
+        let is_qualitative = self.negative || self.wallet_not_owned;
+        Assessed { books, chain, decimals, rows: None, may_be_unrelated: without_hash, is_qualitative }
     }
 }
 
@@ -149,6 +164,11 @@ pub struct Bridge {
     pub token: Address,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token_id: Option<TokenId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
+    /// Whether `opening` or `chain` is [impossible](is_impossible).
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub negative: bool,
     /// That of its earliest break. `None` if it has only rounding.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_divergent_block: Option<Height>,
@@ -197,6 +217,12 @@ impl Bridge {
             && self.steps().into_iter().map(|step| &step.0).sum::<BigInt>() == self.difference.0
             && &self.books.0 - &self.chain.0 == self.difference.0
     }
+}
+
+/// Whether one of the `balances` of a wallet, or else of a fund, is negative. Tokens are minted from the zero address, so
+/// its balances may be, and those of a fund that `owns` it.
+pub fn is_impossible(balances: [&Amount; 2], wallet: Option<Address>, owns: &dyn Fn(Address) -> bool) -> bool {
+    balances.iter().any(|it| it.0 < BigInt::ZERO) && !wallet.map_or_else(|| owns(Address::ZERO), |it| it.is_zero())
 }
 
 pub(super) fn sums_by_kind(breaks: &[Break]) -> [Amount; 5] {

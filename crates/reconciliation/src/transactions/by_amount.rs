@@ -51,7 +51,7 @@ pub fn run(account: &mut Account) {
         let (rows, legs) = (&best.matched_rows[rows], &best.matched_legs[legs]);
         account.inferred.push((account.sum_booked(rows), rows[0], legs[0]));
         if tries_whole_days && account.is_inside(legs[0]) && account.offset_one_another(legs) {
-            account.note_net_row(rows[0], legs);
+            account.note_net_row(rows[0]);
         }
         account.settle(rows, legs);
     }
@@ -60,7 +60,7 @@ pub fn run(account: &mut Account) {
 /// The first that leaves the fewest rows over. But a sum may equal one of its transfers, so what it leaves of those counts next.
 fn best_plan(account: &Account, rows: (&[usize], &[usize])) -> Plan {
     let is_first_version = account.context.version == Version::V1;
-    let is_daily = account.context.has_daily_rows || account.terms.netting == Some(Netting::Day);
+    let is_daily = account.context.is_daily;
     let flaws = |plan: &Plan| match is_first_version {
         true => [plan.left_over(account), 0, 0],
         false => [plan.left_over(account), plan.unrecorded(account), if is_daily { 0 } else { plan.netted(account) }],

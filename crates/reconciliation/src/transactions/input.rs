@@ -2,7 +2,7 @@
 
 use super::Netting;
 use crate::Amount;
-use corvid::{Asset, B256, Height, Millis};
+use corvid::{Address, Asset, B256, Height, Millis};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -42,6 +42,12 @@ impl Terms {
         entries.iter().filter(|entry| self.overlaps(entry.when)).filter_map(|entry| entry.tx_hash)
     }
 
+    /// Whether a hold on a wallet, which ends before `to_block`, covers the opening balances or a block of the period.
+    pub fn meets(&self, from_block: Height, to_block: Option<Height>) -> bool {
+        let first = from_block.max(self.from_block.saturating_sub(1));
+        first <= self.to_block && to_block.is_none_or(|end| first < end)
+    }
+
     pub(super) fn window_ms(&self) -> Millis {
         Millis::from(self.window_days) * DAY_MS
     }
@@ -78,6 +84,8 @@ pub struct Entry {
     pub when: When,
     pub tx_hash: Option<B256>,
     pub asset: Asset,
+    /// If the row is compared with that wallet's movements, and not with the fund's.
+    pub wallet: Option<Address>,
     /// Positive for what the fund received.
     pub amount: Amount,
 }
@@ -85,7 +93,7 @@ pub struct Entry {
 impl Entry {
     /// In the order of a fund's entries. One line may have a receipt and then a payment.
     pub fn place(&self) -> impl Ord + use<> {
-        (self.asset, self.line, self.amount.0.sign() == num_bigint::Sign::Minus)
+        (self.asset, self.wallet, self.line, self.amount.0.sign() == num_bigint::Sign::Minus)
     }
 }
 
@@ -94,8 +102,10 @@ impl fmt::Display for Entry {
         fn or_dash(value: &Option<impl fmt::Display>) -> &dyn fmt::Display {
             value.as_ref().map_or(&"-", |value| value)
         }
-        let Self { line, date, when: When { first, last }, tx_hash, asset: Asset { token, token_id }, amount } = self;
-        write!(f, "{line} {date} {first} {last} {} {token:#x} {} {amount}", or_dash(tx_hash), or_dash(token_id))
+        let Self { line, date, when: When { first, last }, tx_hash, asset, wallet, amount } = self;
+        let Asset { token, token_id } = asset;
+        write!(f, "{line} {date} {first} {last} {} {token:#x} {} {amount}", or_dash(tx_hash), or_dash(token_id))?;
+        wallet.iter().try_for_each(|wallet| write!(f, " {wallet:#x}"))
     }
 }
 
@@ -113,8 +123,8 @@ impl TryFrom<String> for Entry {
             if text == "-" { Some(None) } else { text.parse().ok().map(Some) }
         }
         let read = || {
-            let [line, date, first, last, tx_hash, token, token_id, amount] =
-                Vec::from_iter(text.splitn(8, ' ')).try_into().ok()?;
+            let parts = Vec::from_iter(text.splitn(9, ' '));
+            let (&[line, date, first, last, tx_hash, token, token_id, amount], wallet) = parts.split_first_chunk()?;
             let when = When { first: first.parse().ok()?, last: last.parse().ok()? };
             Some(Self {
                 line: line.parse().ok()?,
@@ -122,10 +132,11 @@ impl TryFrom<String> for Entry {
                 when: (when.last.checked_sub(when.first)? < LONGEST_DAY_MS).then_some(when)?,
                 tx_hash: unless_dash(tx_hash)?,
                 asset: Asset { token: token.parse().ok()?, token_id: unless_dash(token_id)? },
+                wallet: wallet.first().map(|it| it.parse()).transpose().ok()?,
                 amount: amount.parse().ok()?,
             })
         };
-        read().ok_or("an entry is a line, a date, two times, a hash, a token, an ID and an amount")
+        read().ok_or("an entry is a line, a date, two times, a hash, a token, an ID, an amount and perhaps a wallet")
     }
 }
 
@@ -139,10 +150,12 @@ pub enum Direction {
     Left,
 }
 
-/// One movement of a fund.
+/// One movement of a fund, or of one of its wallets.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leg {
     pub asset: Asset,
+    /// If the fund is compared wallet by wallet. Only a wallet's transfer to itself is then internal.
+    pub wallet: Option<Address>,
     pub block: Height,
     pub time: Millis,
     /// The transaction's index and hash, and the event's index. A wallet joins or leaves with none.
@@ -167,12 +180,14 @@ impl Leg {
     }
 }
 
-/// By asset and then in chain order, without those of zero. An internal transfer becomes a receipt and, next to it, a payment.
+/// By asset and wallet, and then in chain order, without those of zero. An internal transfer becomes a receipt and, next to it, a payment.
 pub(super) fn in_order(mut legs: Vec<Leg>) -> Vec<Leg> {
     legs.retain(|leg| !leg.amount.is_zero());
     let place = |leg: &Leg| (leg.block, leg.event.map(|event| (event.0, event.2)), leg.direction);
     legs.sort_unstable_by(|a, b| {
-        a.asset.cmp(&b.asset).then_with(|| (place(a), &a.amount.0).cmp(&(place(b), &b.amount.0)))
+        (a.asset, a.wallet)
+            .cmp(&(b.asset, b.wallet))
+            .then_with(|| (place(a), &a.amount.0).cmp(&(place(b), &b.amount.0)))
     });
     let both_sides = |leg: Leg| {
         let paid = leg.is_internal().then(|| Leg { amount: Amount(-&leg.amount.0), ..leg });

@@ -1,4 +1,4 @@
-//! Matches a fund's booked transactions with its movements, one asset at a time.
+//! Matches a fund's booked transactions with its movements, one asset at a time, and one wallet at a time if they name theirs.
 //!
 //! `by_hash` goes first. `by_amount` then matches the rows that have no hash, and `leftovers` names what remains. All
 //! three record their outcomes in an `account`, from which `report` makes the breaks and the bridge.
@@ -14,27 +14,31 @@ mod pairing;
 mod report;
 mod rivals;
 
-pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled};
+pub(crate) use answer::is_zero;
+pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled, is_impossible};
 pub use input::{DAY_MS, Direction, Entry, Leg, Terms, When};
 pub use netting::Netting;
 
-use crate::{Amount, Valuation};
+use crate::{Amount, Valuation, Version};
 use account::{Account, Context};
-use corvid::{Asset, Height, Millis};
+use corvid::{Address, Asset, Height, Millis};
+use report::Subject;
 
 /// What the chain and the token list say of an asset.
 #[derive(Default)]
 pub struct Facts {
     pub symbol: Option<String>,
     pub decimals: Option<u8>,
-    /// The fund's balance at the end of the period.
+    /// The fund's or the wallet's balance at the end of the period.
     pub closing: Amount,
 }
 
 /// One fund's books and movements.
 pub struct Sides<'a> {
     pub fund: &'a str,
-    /// By asset, and then by line.
+    /// Whether it has a hold on a wallet that [meets](Terms::meets) the period.
+    pub owns: &'a dyn Fn(Address) -> bool,
+    /// In the order of their [places](Entry::place).
     pub entries: &'a [Entry],
     /// In any order: those that the terms [reach](Terms::reach), and those whose hashes they [seek](Terms::sought).
     pub legs: Vec<Leg>,
@@ -50,34 +54,45 @@ pub struct Compared {
 
 /// `make_room` is told how many breaks and bridges are about to be added, and may refuse them.
 pub fn compare<E>(
-    Sides { fund, entries, legs }: Sides,
+    Sides { fund, owns, entries, legs }: Sides,
     (terms, valuation): (&Terms, &Valuation),
-    mut facts: impl FnMut(Asset) -> Facts,
+    mut facts: impl FnMut(Asset, Option<Address>) -> Facts,
     mut make_room: impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Compared, E> {
     let legs = input::in_order(legs);
     let (mut rows, mut legs, mut compared) = (entries, &legs[..], Compared::default());
     let goes_beyond = entries.iter().any(|entry| !terms.overlaps(entry.when));
-    let context = Context { version: valuation.version, goes_beyond, has_daily_rows: netting::has_daily_rows(entries) };
-    let mut net_rows = Vec::new();
-    while let Some(asset) = rows.first().map(|it| it.asset).into_iter().chain(legs.first().map(|it| it.asset)).min() {
+    let version = valuation.version;
+    let is_daily = terms.netting == Some(Netting::Day) || (version == Version::V2 && netting::has_daily_rows(entries));
+    let context = Context { version, goes_beyond, is_daily };
+    let (of_row, of_leg) = (|it: &Entry| (it.asset, it.wallet), |it: &Leg| (it.asset, it.wallet));
+    while let Some(key @ (asset, wallet)) = rows.first().map(of_row).into_iter().chain(legs.first().map(of_leg)).min() {
         let (own_rows, own_legs);
-        (own_rows, rows) = rows.split_at(rows.iter().take_while(|it| it.asset == asset).count());
-        (own_legs, legs) = legs.split_at(legs.iter().take_while(|it| it.asset == asset).count());
-        let facts = facts(asset);
-        let rounding = valuation.policy.rounding(facts.decimals, valuation.version);
+        (own_rows, rows) = rows.split_at(rows.iter().take_while(|it| of_row(it) == key).count());
+        (own_legs, legs) = legs.split_at(legs.iter().take_while(|it| of_leg(it) == key).count());
+        let facts = facts(asset, wallet);
+        let rounding = valuation.policy.rounding(facts.decimals, version);
         let mut account = Account::new(terms, rounding, own_rows, own_legs, context);
         by_hash::run(&mut account);
         by_amount::run(&mut account);
         leftovers::run(&mut account);
-        compared.result.counts += account.counts();
-        net_rows.push(account.net_rows);
+        let result = &mut compared.result;
+        result.counts += account.counts();
+        result.first_net_row = result.first_net_row.into_iter().chain(account.first_net_row).min();
+        if valuation.counts(asset) {
+            result.worth += valuation.worth(asset, facts.decimals, account.turnover());
+        }
+        let opening = Amount(&facts.closing.0 - account.in_period(0..0, 0..own_legs.len()).1);
+        let negative = is_impossible([&opening, &facts.closing], wallet, owns);
+        result.negative_balances += u64::from(negative);
         if !account.is_exact() {
             make_room(account.findings.len() + 1)?;
-            report::add(&account, (fund, asset, facts), valuation, &mut compared);
+            let wallet_not_owned = wallet.is_some_and(|it| !owns(it));
+            let negative = negative && version >= Version::V3;
+            let subject = Subject { fund, asset, wallet, wallet_not_owned, negative, facts };
+            report::add(&account, subject, valuation, &mut compared);
         }
     }
-    compared.result.doubtful_net_row = netting::first_in_doubt(&net_rows, context.has_daily_rows);
     compared.result.matched_by_fund.insert(fund.into(), compared.result.counts.matched);
     Ok(compared)
 }
@@ -86,7 +101,9 @@ impl Compared {
     /// Adds a fund whose name comes later.
     pub fn append(&mut self, mut other: Self) {
         self.result.counts += other.result.counts;
-        self.result.doubtful_net_row = self.result.doubtful_net_row.or(other.result.doubtful_net_row);
+        self.result.first_net_row = self.result.first_net_row.into_iter().chain(other.result.first_net_row).min();
+        self.result.worth += other.result.worth;
+        self.result.negative_balances += other.result.negative_balances;
         self.result.matched_by_fund.extend(other.result.matched_by_fund);
         self.result.rows.append(&mut other.result.rows);
         self.result.bridges.append(&mut other.result.bridges);

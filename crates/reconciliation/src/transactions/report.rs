@@ -5,26 +5,39 @@ use super::answer::sums_by_kind;
 use super::rivals::{Rivals, Run};
 use super::{Break, Bridge, Candidates, Compared, Facts, Kind, Leg, Place};
 use crate::{Amount, Assessment, Valuation, Version};
-use corvid::{Asset, Height, Millis};
+use corvid::{Address, Asset, Height, Millis};
 use num_bigint::BigInt;
 
-pub fn add(account: &Account, (fund, asset, facts): (&str, Asset, Facts), valuation: &Valuation, to: &mut Compared) {
+/// Whose account it is, and what is known of it apart from its rows and movements.
+pub struct Subject<'a> {
+    pub fund: &'a str,
+    pub asset: Asset,
+    pub wallet: Option<Address>,
+    pub wallet_not_owned: bool,
+    pub negative: bool,
+    pub facts: Facts,
+}
+
+pub fn add(account: &Account, subject: Subject, valuation: &Valuation, to: &mut Compared) {
     let (rivals, first) = (Rivals::of(account), to.result.rows.len());
     let mut cases = Vec::from_iter(account.findings.iter().map(|finding| Case::new(account, &rivals, finding)));
     cases.sort_by_cached_key(Case::order);
     for case in &cases {
-        let mut row = case.to_break(fund, asset, &facts);
-        row.assessment = valuation.assess(asset, row.assessed());
+        let mut row = case.to_break(&subject);
+        row.assessment = valuation.assess(subject.asset, row.assessed());
         to.result.rows.push(row);
     }
+    let Subject { fund, asset, wallet, negative, facts, .. } = subject;
     // The balances come from all rows and movements, and the steps from the breaks. Only a sound matching makes them meet.
-    let (booked, moved) = in_period(account, 0..account.rows.len(), 0..account.legs.len());
+    let (booked, moved) = account.in_period(0..account.rows.len(), 0..account.legs.len());
     let opening = &facts.closing.0 - &moved;
     let [unrecorded, not_on_chain, duplicate, wrong_amount, wrong_period] = sums_by_kind(&to.result.rows[first..]);
     let bridge = Bridge {
         fund: fund.into(),
         token: asset.token,
         token_id: asset.token_id,
+        wallet,
+        negative,
         first_divergent_block: cases.iter().filter_map(Case::first_block).min(),
         books: Amount(&opening + &booked),
         opening: Amount(opening),
@@ -43,16 +56,6 @@ pub fn add(account: &Account, (fund, asset, facts): (&str, Asset, Facts), valuat
     assert!(bridge.adds_up(&to.result.rows[first..]), "each row and movement is in one match or one break");
     to.result.bridges.push(bridge);
     to.dates.push(cases.iter().filter(|case| case.first_block().is_none()).filter_map(Case::first_date).min());
-}
-
-/// What the books and the chain have of these in the period.
-fn in_period(
-    account: &Account,
-    rows: impl Iterator<Item = usize>,
-    legs: impl Iterator<Item = usize>,
-) -> (BigInt, BigInt) {
-    let booked = rows.filter(|&row| account.is_booked_inside[row]).map(|row| account.booked(row));
-    (booked.sum(), legs.filter(|&leg| account.is_inside(leg)).map(|leg| account.moved(leg)).sum())
 }
 
 /// A finding, and what else it could be about.
@@ -115,9 +118,10 @@ impl<'a> Case<'a> {
         })
     }
 
-    fn to_break(&self, fund: &str, asset: Asset, facts: &Facts) -> Break {
+    fn to_break(&self, subject: &Subject) -> Break {
+        let &Subject { fund, asset, wallet, wallet_not_owned, negative, ref facts } = subject;
         let Self { account, finding, .. } = *self;
-        let (books, chain) = in_period(account, finding.rows.iter().copied(), finding.legs.iter().copied());
+        let (books, chain) = account.in_period(finding.rows.iter().copied(), finding.legs.iter().copied());
         let is_sure = self.other_rows.is_none();
         let rows = || finding.rows.iter().filter(|_| is_sure).map(|&row| &account.rows[row]);
         let leg = self.leg().filter(|_| self.other_legs.is_none()).map(|leg| &account.legs[leg]);
@@ -125,6 +129,9 @@ impl<'a> Case<'a> {
             fund: fund.into(),
             token: asset.token,
             token_id: asset.token_id,
+            wallet,
+            wallet_not_owned,
+            negative,
             kind: finding.kind,
             lines: rows().map(|row| row.line).collect(),
             date: rows().next().map(|row| row.date.to_string()),

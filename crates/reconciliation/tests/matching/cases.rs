@@ -282,8 +282,8 @@ fn matching_that_is_no_longer_wanted_stops_before_it_has_a_break() {
     let (wanted, entries) = (std::cell::Cell::new(None), [booked(20, 0, 5)]);
     let guard = reconciliation::stop::Wanted::default();
     let work = guard.guard(|| {
-        let sides = Sides { fund: "oak", entries: &entries, legs: vec![moved(20, 1, 900)] };
-        let facts = |_| (drop(wanted.take()), Facts::default()).1;
+        let sides = Sides { fund: "oak", owns: &|_| false, entries: &entries, legs: vec![moved(20, 1, 900)] };
+        let facts = |_, _| (drop(wanted.take()), Facts::default()).1;
         compare(sides, (&TERMS, &Valuation::default()), facts, |_| Err("it came to its breaks")).map(drop)
     });
     wanted.set(Some(guard));

@@ -2,7 +2,8 @@
 
 use corvid::{Address, Asset, B256, U256};
 use reconciliation::{
-    Amount, Assessed, Assessment, Class, Materiality, Parts, Policy, Rounding, Valuation, Verdict, Version, by_value,
+    Amount, Assessed, Assessment, Class, Materiality, Parts, Policy, Rounding, Valuation, Verdict, Version, Worth,
+    by_value,
 };
 
 #[test]
@@ -69,7 +70,8 @@ fn differences_are_classed_sorted_and_totalled_and_a_changed_class_is_noticed() 
     let mut all: Vec<Assessment> = cases.iter().zip(facts).map(|(case, it)| valuation.assess(case.0, it)).collect();
     assert!(all.iter().map(|it| it.class.unwrap()).eq(cases.map(|it| it.2)) && all.is_sorted_by_key(by_value));
 
-    let outcome = Materiality::of(&valuation.policy, all.iter()).unwrap();
+    let worth = valuation.worth(cash, Some(2), [Amount::default(), Amount(4000.into())]);
+    let outcome = Materiality::of(&valuation.policy, &worth, all.iter()).unwrap();
     let small = serde_json::json!({"class": "immaterial", "count": 2, "without_price": 0, "net_value": "2.475", "gross_value": "17.475"});
     assert_eq!(serde_json::json!(outcome.totals[2]), small);
     assert_eq!(outcome.material_in_aggregate().map(|it| it.in_cents()), Some("17.58".into()));
@@ -77,8 +79,36 @@ fn differences_are_classed_sorted_and_totalled_and_a_changed_class_is_noticed() 
     assert_eq!(Materiality::check(Some(&outcome), valuation.version, facts.into_iter().zip(&all), []), Ok(()));
     assert!(Materiality::check(Some(&outcome), valuation.version, facts.into_iter().zip(&all).skip(1), []).is_err());
     all[4].class = Some(Class::Immaterial);
-    let outcome = Materiality::of(&valuation.policy, all.iter());
+    let outcome = Materiality::of(&valuation.policy, &worth, all.iter());
     assert!(Materiality::check(outcome.as_ref(), valuation.version, facts.into_iter().zip(&all), []).is_err());
+}
+
+#[test]
+fn a_threshold_above_a_tenth_of_the_larger_side_needs_consent() {
+    let [cash, spam] = [1, 2].map(|byte| Asset::from(Address::repeat_byte(byte)));
+    let judge = |threshold: &str, accept_threshold, sides: [i64; 2]| {
+        let (threshold, prices_sha256) = (threshold.parse().ok(), Some(B256::ZERO));
+        let valuation = Valuation {
+            policy: Policy { threshold, accept_threshold, prices_sha256, ..Policy::default() },
+            prices: [cash, spam].map(|it| (it, "2".parse().ok())).into_iter().collect(),
+            excluded: [spam].into_iter().collect(),
+            ..Valuation::default()
+        };
+        let mut worth = Worth::default();
+        [cash, spam]
+            .into_iter()
+            .for_each(|it| worth += valuation.worth(it, Some(2), sides.map(|it| Amount(it.into()))));
+        let outcome = Materiality::of(&valuation.policy, &worth, std::iter::empty::<Assessment>()).unwrap();
+        let checked = Materiality::check(Some(&outcome), valuation.version, std::iter::empty(), []);
+        assert_eq!(checked.is_err(), outcome.lacks_consent());
+        (outcome.lacks_consent(), outcome.warnings().count())
+    };
+    assert_eq!(judge("10", false, [5000, 1]), (false, 0));
+    assert_eq!(judge("10", false, [1, 5000]), (false, 0));
+    assert_eq!(judge("10", false, [4999, 4999]), (true, 1));
+    assert_eq!(judge("10", true, [4999, 4999]), (false, 1));
+    assert_eq!(judge("10", true, [5000, 5000]), (false, 0));
+    assert_eq!(judge("0", false, [0, 0]), (false, 0));
 }
 
 #[test]

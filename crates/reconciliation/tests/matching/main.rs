@@ -30,7 +30,8 @@ fn hash(tx: u32) -> B256 {
 
 fn moved(day: u64, tx: u32, amount: i64) -> Leg {
     let (direction, event) = (if amount < 0 { Direction::Out } else { Direction::In }, Some((tx, hash(tx), 0)));
-    Leg { asset: Address::ZERO.into(), block: day, time: noon(day), event, direction, amount: Amount(amount.into()) }
+    let (asset, amount) = (Address::ZERO.into(), Amount(amount.into()));
+    Leg { asset, wallet: None, block: day, time: noon(day), event, direction, amount }
 }
 
 fn internal(day: u64, tx: u32, amount: i64) -> Leg {
@@ -45,6 +46,7 @@ fn booked(day: u64, tx: u32, amount: i64) -> Entry {
         when: When { first: day * DAY_MS, last: (day + 1) * DAY_MS - 1 },
         tx_hash: (tx > 0).then(|| hash(tx)),
         asset: Address::ZERO.into(),
+        wallet: None,
         amount: Amount(amount.into()),
     }
 }
@@ -57,11 +59,11 @@ fn reconcile_valued(terms: Terms, valuation: &Valuation, entries: &[Entry], legs
     compared(terms, valuation, entries, legs).finish(&terms, |time| Some((time + DAY_MS / 2 - 1) / DAY_MS))
 }
 
-/// The token has 2 decimals, and the rows are numbered from 1.
+/// The token has 2 decimals, no balance is negative, and the rows are numbered from 1.
 fn compared(terms: Terms, valuation: &Valuation, entries: &[Entry], legs: &[Leg]) -> Compared {
     let entries = Vec::from_iter(entries.iter().zip(1..).map(|(entry, line)| Entry { line, ..entry.clone() }));
-    let sides = Sides { fund: "oak", entries: &entries, legs: legs.into() };
-    let facts = |_| Facts { decimals: Some(2), ..Facts::default() };
+    let sides = Sides { fund: "oak", owns: &|wallet| !wallet.is_zero(), entries: &entries, legs: legs.into() };
+    let facts = |_, _| Facts { decimals: Some(2), closing: Amount(i64::MAX.into()), ..Facts::default() };
     let Ok(compared) = compare(sides, (&terms, valuation), facts, |_| Ok::<_, Infallible>(()));
     compared
 }

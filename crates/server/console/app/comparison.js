@@ -4,7 +4,7 @@ import { ApiError, get, getWithHeaders, session } from "./api.js";
 import { boundFields, markWhileEdited } from "./bound.js";
 import { button, field, form, h, submitButton } from "./dom.js";
 import { moment, plural, visible } from "./format.js";
-import { policyControls } from "./materiality.js";
+import { policyControls, scale } from "./materiality.js";
 import { filePicker } from "./picker.js";
 import { current, markAsked } from "./route.js";
 import { sharing } from "./sharing.js";
@@ -15,7 +15,7 @@ const UNITS = { "": "As the file shows", tokens: "Whole tokens", base: "Base uni
 
 const DATE_ORDERS = { "": "As the file shows", dmy: "Day first", mdy: "Month first" };
 
-const NETTINGS = { "": "As the file shows", transaction: "One transaction", day: "A day" };
+const NETTINGS = { "": "Not stated", transaction: "One transaction", day: "A day" };
 
 /** So many omitted funds are named at once. More are behind a click. */
 const FEW_FUNDS = 10;
@@ -31,6 +31,7 @@ function fileControls() {
     ignored: h("input", { type: "text", placeholder: "None" }),
     skipped: h("input", { type: "text", placeholder: "None" }),
     exact: h("input", { type: "checkbox" }),
+    summed: h("input", { type: "checkbox" }),
     sheet: h("input", { type: "text", size: 12, placeholder: "The only one" }),
     days: h("input", { type: "number", min: 0, max: 366, placeholder: "3" }),
     order: choice(DATE_ORDERS),
@@ -112,6 +113,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     ignore_columns: ignored.value,
     ignore_text: skipped.value,
     exact_digits: exact.checked,
+    sum_wallets: own.summed.checked,
     sheet: sheet.value,
     ...policy.asked(),
   });
@@ -153,6 +155,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     hasPeriod && field("A row may net", own.netting),
     ...bound.elements,
     h("label", { class: "check" }, exact, "The digits are exact"),
+    h("label", { class: "check" }, own.summed, "Add up the wallets"),
     policy.element,
     submitButton("Reconcile"),
   );
@@ -164,9 +167,10 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
 
 /** @type {(compared: Compared<Reconciled<unknown>>, counts: string) => Child[]} The verdict, and all that was not compared. */
 export function remarks({ answer, headers, files: { books } }, counts) {
-  const { agrees, breaks, funds, certified, materiality } = answer;
+  const { agrees, breaks, funds, certified, materiality, named_wallets: named } = answer;
+  const apart = named && !named.summed ? ` Compared wallet by wallet: ${plural(named.funds.length, "fund")}.` : "";
   const small = materiality?.totals.reduce((sum, total) => sum + total.count, -breaks.length);
-  const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts} Amounts are shown in whole tokens.`;
+  const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts}${apart}${scale(materiality)} Amounts are shown in whole tokens.`;
   const agreement = `The books agree with the ${certified ? "" : "provisional "}chain`;
   const disagreement = breaks.length ? plural(breaks.length, "break") : "The books differ from the chain";
   const but = small ? `, but for ${plural(small, "difference")} set aside` : "";

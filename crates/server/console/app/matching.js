@@ -5,7 +5,7 @@ import { certificateTools } from "./certificate.js";
 import { remarks } from "./comparison.js";
 import { h } from "./dom.js";
 import { count, day, plural, span } from "./format.js";
-import { listsOf, startingAt, tabHref, transactionLink } from "./links.js";
+import { addressLink, listsOf, startingAt, tabHref, transactionLink } from "./links.js";
 import { differences } from "./materiality.js";
 import { pagedTable } from "./table.js";
 import { amount, shortHex, text, tokenColumn, tokenWords } from "./values.js";
@@ -28,10 +28,11 @@ const linesOf = (lines) =>
   lines.length > 0 && h("span", {}, `${lines.length > 1 ? "Lines" : "Line"} ${lines.join(", ")}`);
 
 /** @type {(row: Unmatched) => HTMLElement} */
-function what({ kind, duplicate_of: original, movement, candidates, without_hash: isGuess }) {
+function what({ kind, duplicate_of: original, movement, candidates, without_hash: isGuess, wallet_not_owned: isForeign }) {
   const notes = [
     original && `Of line ${original}`,
     MOVEMENTS[movement ?? ""],
+    isForeign && "Wallet not owned",
     isGuess && "Paired with no hash",
     candidates && `One of ${count(candidates.count)}`,
   ];
@@ -104,6 +105,9 @@ export const TRANSACTIONS = {
       },
     ];
     const whose = params.fund === undefined ? [fund, token] : [token];
+    if (answer.bridges.some((it) => it.wallet)) {
+      whose.push({ title: "Wallet", cell: (row) => addressLink(row.wallet ?? null) });
+    }
     const tables = differences(answer, {
       columns: [
         ...whose,
@@ -114,7 +118,7 @@ export const TRANSACTIONS = {
         difference,
         movements,
       ],
-      words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]} ${row.tx_hash ?? ""}`,
+      words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]} ${row.tx_hash ?? ""} ${row.wallet ?? ""}`,
       tools: buttons,
     });
     const bridges = pagedTable({
@@ -133,7 +137,7 @@ export const TRANSACTIONS = {
       ],
       rows: answer.bridges,
       none: "",
-      words: (row) => `${row.fund} ${tokenWords(row)}`,
+      words: (row) => `${row.fund} ${tokenWords(row)} ${row.wallet ?? ""}`,
     }).element;
     bridges.classList.add("many-amounts");
     const counts = [

@@ -9,6 +9,7 @@ export function policyControls() {
   const places = h("input", { type: "number", min: 0, max: 255, placeholder: "All" });
   const truncated = h("input", { type: "checkbox" });
   const threshold = h("input", { type: "text", size: 12, inputmode: "decimal", placeholder: "None" });
+  const accepted = h("input", { type: "checkbox" });
   const pickers = Object.entries({ prices: "Prices file", exclude: "Excluded tokens file" }).map(([name, label]) => {
     const picker = filePicker(".csv,.tsv,.txt,.xlsx");
     picker.input.required = false;
@@ -17,7 +18,7 @@ export function policyControls() {
   const chosen = () => pickers.filter(({ input }) => input.files?.length);
   function clear() {
     for (const input of [places, threshold, ...pickers.map((picker) => picker.input)]) input.value = "";
-    truncated.checked = false;
+    truncated.checked = accepted.checked = false;
     pickers[0].input.dispatchEvent(new Event("input", { bubbles: true }));
   }
   const fields = h(
@@ -27,11 +28,17 @@ export function policyControls() {
     h("label", { class: "check" }, truncated, "Truncated, not rounded"),
     ...pickers.map(({ label, input }) => field(label, input)),
     field("Threshold", threshold),
+    h("label", { class: "check" }, accepted, "Accept over a tenth of the value"),
     h("button", { type: "button", click: clear }, "Compare exactly"),
   );
   return {
     element: h("details", { class: "policy" }, h("summary", {}, "Rounding and materiality"), fields),
-    asked: () => ({ places: places.value, truncated: truncated.checked, threshold: threshold.value.trim() }),
+    asked: () => ({
+      places: places.value,
+      truncated: truncated.checked,
+      threshold: threshold.value.trim(),
+      accept_threshold: accepted.checked,
+    }),
     /** @returns {Promise<Record<string, File>>} */
     read: async () => Object.fromEntries(await Promise.all(chosen().map(async (it) => [it.name, await it.read()]))),
     isStill: async (/** @type {Record<string, File>} */ files) =>
@@ -42,6 +49,14 @@ export function policyControls() {
 /** @type {(value?: string) => Child} */
 const worth = (value) =>
   value === undefined ? h("span", { class: "muted" }, "No price") : h("span", { title: value }, money(value));
+
+/** @type {(materiality?: Materiality) => string} The value compared, beside the threshold. */
+export function scale(materiality) {
+  if (materiality?.compared_value === undefined) return "";
+  const { threshold } = materiality.policy;
+  const beside = threshold === undefined ? "" : ` The threshold is ${money(threshold)}.`;
+  return ` At these prices, all that was compared is worth ${money(materiality.compared_value)}.${beside}`;
+}
 
 /** @type {Column<Assessed>} */
 const VALUE = {

@@ -62,6 +62,7 @@ export const loading = (message = "Loading…") => h("p", { class: "empty loadin
 
 /** What the forms have for the command line's options. */
 const FIELDS = {
+  "--accept-threshold": "“Accept over a tenth of the value”",
   "--at": "“At block or YYYY-MM-DD”",
   "--date-order": "“Dates such as 01/02/2026”",
   "--exact-digits": "“The digits are exact”",
@@ -72,6 +73,8 @@ const FIELDS = {
   "--prices": "“Prices file”",
   "--sheet": "“Sheet”",
   "--total-row": "“Total rows”",
+  "--sum-wallets": "“Add up the wallets”",
+  "--threshold": "“Threshold”",
   "--unit": "“Unit”",
 };
 

@@ -197,14 +197,15 @@ async fn certify_books(
     upload: BooksUpload,
 ) -> Result<Response> {
     let (asked, form) = order.split(|order| order.of_books(&upload.caller))?;
-    let Compared { bound, books, as_of, unread, result } =
+    let Compared { bound, books, named_wallets, as_of, unread, result } =
         Compared::new(&node, &asked, &upload, &pass.memory()).await?;
     let ends = [asked.question.end(&upload.caller)?, as_of.and_then(|text| text.parse().ok())];
     let cut_offs = CutOffs { opening: None, bound: ends.iter().flatten().find_map(Edge::cut_off) };
     charge_rows(&pass, &bound, result.breaks.len())?;
     let is_all = asked.question.fund.is_none();
     let (own, sha256, rows) = (bound.clone(), upload.sha256, result.breaks.len() + result.matched as usize);
-    let report = long_work(rows, move || report::of_reconciliation(&own, sha256, &books, is_all, result)).await;
+    let report =
+        long_work(rows, move || report::of_reconciliation(&own, sha256, (&books, named_wallets), is_all, result)).await;
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
 }

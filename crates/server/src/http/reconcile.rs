@@ -19,10 +19,10 @@ use axum::response::Response;
 use corvid::{Height, Span};
 use holdings::{Books, Reconciliation, SharedWallet, Warnings};
 use ledger::warning::{self, Warning};
-use policy::{Asked, PolicyParams};
+use policy::{Asked, PolicyParams, check_threshold};
 use query::Bound;
 use reconciliation::transactions::{Bridge, Counts, Reconciled};
-use reconciliation::{Assessment, Materiality, Verdict, by_value};
+use reconciliation::{Assessment, Materiality, NamedWallets, Verdict, by_value};
 use serde::Serialize;
 use std::sync::Arc;
 use tokio::task::block_in_place;
@@ -37,6 +37,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 pub struct Compared {
     pub bound: Bound,
     pub books: Books,
+    pub named_wallets: Option<NamedWallets>,
     /// The bound that the file gives.
     pub as_of: Option<String>,
     pub unread: Unread,
@@ -48,13 +49,15 @@ impl Compared {
         let (Asked { question, file: params, policy, .. }, caller) = (asked, &upload.caller);
         let (end, fund) = (question.end(caller)?, question.fund.as_deref());
         let (ask, at) = (question.ask(caller, end.as_ref().map(|end| end.at)), end.as_ref().map(|end| &*end.text));
-        let file = upload.read(|books| params.books(caller, ask, fund, books)).await?;
+        let mut file = upload.read(|books| params.books(caller, ask, fund, books)).await?;
+        let named_wallets = block_in_place(|| file.books.use_wallets(policy.sum_wallets));
         let valuation = policy.valuation(upload, ask, params, &file.left_out).await?;
         let ask = dated(node, caller, ask, at, &file).await?;
         let (bound, mut result) = compare(node, caller, ask, (&file, &valuation), memory).await?;
         with_lists(caller, ask, |lists| file.judge_set_aside(&result.breaks, lists))?;
+        check_threshold(result.materiality.as_ref())?;
         result.not_in_books.retain(|name| fund.is_none() && caller.user.may_see(name));
-        Ok(Self { bound, unread: Unread::of(&file), books: file.books, as_of: file.as_of, result })
+        Ok(Self { bound, unread: Unread::of(&file), books: file.books, named_wallets, as_of: file.as_of, result })
     }
 }
 
@@ -67,6 +70,8 @@ struct Reply<Row, Own> {
     breaks: Vec<Row>,
     #[serde(skip_serializing_if = "Option::is_none")]
     materiality: Option<Materiality>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    named_wallets: Option<NamedWallets>,
     not_in_books: Vec<String>,
     #[serde(flatten)]
     warnings: Warnings,
@@ -90,6 +95,7 @@ impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row
                 self.breaks.extract_if(.., |row| !assessment(row).is_break()).collect()
             });
             let Verdict { agrees, mut warnings } = Verdict::new(self.breaks.len(), self.materiality.as_ref());
+            warnings.extend(self.named_wallets.as_ref().and_then(NamedWallets::warning));
             let shared = Warning::SharedWallets(self.shared_wallets.len() as u64);
             warnings.extend(warning::lines(own.into_iter().chain([shared]).chain(self.warnings.list())));
             with_warnings(stamp, warnings, Sent { agrees, reply: self, set_aside })
@@ -119,7 +125,8 @@ fn shared_wallets(
     responses(
         (status = OK, body = Object, description = "The bound, `agrees`, `warnings`, `funds`, `matched`, `not_in_books`, `shared_wallets`, \
             `undecoded`, `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of \
-            each, and the `wallet` of one that the fund does not own. Unless it is exact, also `set_aside` and `materiality`."),
+            each, and its `wallet` if it is of one. If the books name wallets, also `named_wallets`. Unless it is exact, also \
+            `set_aside` and `materiality`."),
         ApiError,
     ),
 )]
@@ -130,12 +137,13 @@ async fn reconcile(
     upload: BooksUpload,
 ) -> Result<Response> {
     let memory = pass.memory();
-    let Compared { bound, books, unread, result, .. } = Compared::new(&node, &asked, &upload, &memory).await?;
+    let Compared { bound, books, named_wallets, unread, result, .. } =
+        Compared::new(&node, &asked, &upload, &memory).await?;
     let shared_wallets =
         shared_wallets((&upload.caller, &memory), (bound.block, &bound), |it| books.funds.contains_key(it))?;
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
-    let reply = Reply { funds, own, breaks, materiality, not_in_books, warnings, shared_wallets };
+    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets };
     block_in_place(|| drop(books));
     Ok(unread.noted_on(reply.send(&bound, Vec::new(), |row| &row.assessment).await))
 }
@@ -184,7 +192,8 @@ async fn reconcile_transactions(
         bridges,
         marked_tokens: answer.marked,
     };
-    let reply = Reply { funds: entries.len(), own, breaks, materiality, not_in_books, warnings, shared_wallets };
+    let (funds, named_wallets) = (entries.len(), question.named_wallets.clone());
+    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets };
     block_in_place(|| drop(question));
     let doubts = vec![Warning::MatchedWithoutHash(counts.without_hash), Warning::MatchedAsNetAmount(counts.netted)];
     Ok(unread.noted_on(reply.send(&bound, doubts, |row| &row.assessment).await))

@@ -16,27 +16,33 @@ const ART: &str = "0x0707070707070707070707070707070707070707";
 const FUNDS: std::ops::Range<u64> = 0..4;
 
 /// At the price of 2, it is 500 `CASH`.
-const THRESHOLD: &str = "--prices=DIR/prices.csv --threshold=1000";
+const THRESHOLD: &str = "--prices=DIR/prices.csv --threshold=1000 --accept-threshold";
 
 /// That, and the most that rounding can take off an error.
 const MATERIAL: i64 = 550 * WHOLE;
 
-/// Some days have several transfers, which may cancel. Every second fund has only small ones.
+/// Some days have several transfers, which may cancel. Every second fund has only small ones. Each wallet is funded
+/// before the period, since no difference in a negative balance is set aside.
 fn transfers(fund: u64) -> String {
-    let (mut random, mut events) = (StdRng::seed_from_u64(fund), String::new());
+    let mut random = StdRng::seed_from_u64(fund);
     let most = if fund.is_multiple_of(2) { 90_000 * WHOLE } else { 9 * WHOLE };
+    let mut events =
+        String::from_iter([0, 1].map(|nth| event(110, CASH, [0xeeee, 0xa000 + 2 * fund + nth], 30 * most)));
     for block in (170..440).step_by(30) {
         let mut amounts = Vec::from_iter((0..random.random_range(1..4)).map(|_| random.random_range(-most / 2..most)));
         amounts.extend(random.random_bool(0.3).then_some(-amounts[0]));
         for amount in amounts {
             let own = 0xa000 + 2 * fund + random.random_range(0..2);
-            let [from, to] = if amount < 0 { [own, 0xeeee] } else { [0xeeee, own] };
-            let [from, to, data] = [from, to, amount.unsigned_abs()].map(|word| format!("0x{word:064x}"));
-            let event = json!({"block": block, "address": CASH, "topics": [TRANSFER_TOPIC, from, to], "data": data});
-            events += &format!("{event}\n");
+            events += &event(block, CASH, if amount < 0 { [own, 0xeeee] } else { [0xeeee, own] }, amount.abs());
         }
     }
     events
+}
+
+/// A line of extra events, which moves `amount` from the first of the `parties` to the second.
+pub fn event(block: u64, token: &str, parties: [u64; 2], amount: i64) -> String {
+    let [from, to, data] = [parties[0], parties[1], amount.unsigned_abs()].map(|word| format!("0x{word:064x}"));
+    format!("{}\n", json!({"block": block, "address": token, "topics": [TRANSFER_TOPIC, from, to], "data": data}))
 }
 
 struct Desk(World);
@@ -61,8 +67,10 @@ impl Desk {
         Ok(Self(world))
     }
 
-    async fn transfers(&self, fund: &str) -> Result<Vec<Row>> {
-        let mut listed = verdict(&self.0.cluster.manifest, &["statement", fund, "--movements", "--at=450"]).await?;
+    async fn transfers(&self, fund: &str, layout: Layout) -> Result<Vec<Row>> {
+        let after = if layout.has_balances() { "--after=100" } else { "--after=150" };
+        let mut listed =
+            verdict(&self.0.cluster.manifest, &["statement", fund, "--movements", after, "--at=450"]).await?;
         let row = |it: Movement| {
             let (wallet, amount) =
                 if it.kind == MovementKind::In { (it.recipient, it.amount) } else { (it.sender, -it.amount) };
@@ -98,15 +106,6 @@ fn with_an_error(mut rows: Vec<Row>, layout: Layout, random: &mut StdRng) -> Vec
     rows
 }
 
-/// How many have both a receipt and a payment, apart from amounts that came and went.
-fn days_that_net(transfers: &[Row]) -> usize {
-    let nets = |day: &&[Row]| {
-        let stays = |row: &&Row| day.iter().all(|other| other.amount != -row.amount);
-        [1, -1].iter().all(|&sign| day.iter().filter(stays).any(|row| row.amount.signum() == sign))
-    };
-    transfers.chunk_by(|a, b| a.date == b.date).filter(nets).count()
-}
-
 /// Any, but that no false unit is stated.
 fn any_options(Style(layout, digits, _): Style, random: &mut StdRng) -> String {
     let shared: [&[&str]; 5] = [
@@ -126,19 +125,13 @@ async fn right_books_pass_in_every_style_and_no_options_pass_a_material_error() 
     let desk = Desk::open().await?;
     for seed in FUNDS {
         let (fund, random) = (format!("F{seed}"), &mut StdRng::seed_from_u64(seed));
-        let transfers = desk.transfers(&fund).await?;
         for (layout, digits) in Layout::ALL.into_iter().flat_map(|layout| Digits::ALL.map(|digits| (layout, digits))) {
             let signs = [Signs::Minus, Signs::Sides, Signs::Direction][random.random_range(0..3)];
-            let (style, rows) = (Style(layout, digits, signs), layout.rows(&transfers));
+            let (style, rows) = (Style(layout, digits, signs), layout.rows(&desk.transfers(&fund, layout).await?));
+            let netting = if layout == Layout::Day { "--netting=day" } else { "" };
             let (books, stated) =
-                (style.write(&fund, &rows), format!("--at=450 {} {}", digits.unit(), digits.policy()));
-            let mut outcome = desk.reconcile(&books, &stated).await;
-            // Cut to whole tokens, the net amounts of small transfers may all equal single ones.
-            let is_blurred = seed % 2 == 1 && matches!(digits, Digits::Truncated);
-            let may_look_unnetted = matches!(layout, Layout::Day) && (is_blurred || days_that_net(&transfers) < 2);
-            if may_look_unnetted && outcome.as_ref().is_err_and(|it| it.to_string().contains("--netting day")) {
-                outcome = desk.reconcile(&books, &format!("{stated} --netting=day")).await;
-            }
+                (style.write(&fund, &rows), format!("--at=450 {} {} {netting}", digits.unit(), digits.policy()));
+            let outcome = desk.reconcile(&books, &stated).await;
             assert!(outcome.is_ok(), "seed {seed}, {style:?}: {outcome:?}\n{books}");
             for _ in 0..3 {
                 let books = style.write(&fund, &with_an_error(rows.clone(), layout, random));
@@ -173,7 +166,7 @@ async fn nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_
 
     // Here the chain has the books' amounts, and so proves their unit.
     for layout in [Layout::Balance, Layout::TransferWithHash] {
-        let mut rows = layout.rows(&desk.transfers("F0").await?);
+        let mut rows = layout.rows(&desk.transfers("F0", layout).await?);
         rows[0].amount += 7;
         let books = Style(layout, Digits::BaseUnits, Signs::Minus).write("F0", &rows);
         assert_eq!(desk.reconcile(&books, &format!("--at=450 {THRESHOLD}")).await?["set_aside"][0]["difference"], "7");
@@ -193,9 +186,9 @@ async fn nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_title_passes_with_the_day_that_ends_at_the_bound_and_no_other() -> Result<()> {
     let desk = Desk::open().await?;
-    let transfers = desk.transfers("F0").await?;
-    let (first, last) = (&transfers[0].date, &transfers[transfers.len() - 1].date);
     for layout in [Layout::Balance, Layout::TransferWithHash] {
+        let transfers = desk.transfers("F0", layout).await?;
+        let (first, last) = (&transfers[0].date, &transfers[transfers.len() - 1].date);
         let books = Style(layout, Digits::BaseUnits, Signs::Minus).write("F0", &layout.rows(&transfers));
         let judge = async |day: &str, time: &str| {
             desk.reconcile(&format!("Books of F0 as at {day}\n{books}"), &format!("--unit=base --at={last}{time}Z"))

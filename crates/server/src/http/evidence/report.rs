@@ -8,8 +8,9 @@ use evidence::{
     Answer, BookEntry, BooksHasher, Break, BreakKind, Decimals, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
     Report, RuledToken, SharedWallet, Transactions, Undecoded, Unexplained, Wallet,
 };
-use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject, unbounded as amount};
+use holdings::{Balances, BookBalance, Books, Reconciliation, Rules, Statement, Subject, unbounded as amount};
 use query::Bound;
+use reconciliation::NamedWallets;
 use reconciliation::transactions::Reconciled;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -96,31 +97,30 @@ fn kept_books(bound: &Bound, books: &Books) -> (Vec<BookEntry>, Option<B256>) {
     let all = || books.compared(&as_of);
     let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
         let mut hasher = BooksHasher::default();
-        for (fund, asset, booked) in all() {
+        for (fund, booked) in all() {
             reconciliation::stop::checkpoint();
-            hasher.add(fund, asset, booked);
+            hasher.add(fund, (booked.asset, booked.wallet), booked.amount);
         }
         hasher.finish()
     });
-    let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
-    (
-        listed
-            .map(|(fund, corvid::Asset { token, token_id }, booked)| BookEntry {
-                fund: fund.into(),
-                token,
-                token_id,
-                amount: amount(booked),
-            })
-            .collect(),
-        hash,
-    )
+    let is_listed = |(fund, booked): &(&str, BookBalance)| {
+        hash.is_none() || booked.amount.is_zero() || (booked.wallet.is_none() && books.funds[*fund].is_by_wallet())
+    };
+    let entry = |(fund, booked): (&str, BookBalance)| BookEntry {
+        fund: fund.into(),
+        token: booked.asset.token,
+        token_id: booked.asset.token_id,
+        wallet: booked.wallet,
+        amount: amount(booked.amount),
+    };
+    (all().filter(is_listed).map(entry).collect(), hash)
 }
 
 /// `books_sha256` is of the file that `books` were read from. They are all of it, or else one fund was asked about.
 pub fn of_reconciliation(
     bound: &Bound,
     books_sha256: B256,
-    books: &Books,
+    (books, named_wallets): (&Books, Option<NamedWallets>),
     is_all: bool,
     result: Reconciliation,
 ) -> Report {
@@ -154,6 +154,7 @@ pub fn of_reconciliation(
         not_in_books: None,
         books_hash,
         materiality: result.materiality.map(Box::new),
+        named_wallets,
         books: entries,
     };
     report(bound, books.funds.keys().cloned().map(Subject::Fund), answer, result.warnings)
@@ -168,7 +169,8 @@ pub fn of_transactions(matched: Matched, until_hash: B256, is_all: bool) -> Repo
         warnings,
         ..
     } = answer;
-    let holdings::TransactionsQuestion { entries, terms, valuation, .. } = Arc::unwrap_or_clone(question);
+    let holdings::TransactionsQuestion { entries, terms, valuation, named_wallets, .. } =
+        Arc::unwrap_or_clone(question);
     let rounded = |token| {
         let decimals = bound.view.tokens.get(&token, bound.tokens_version)?.decimals;
         (valuation.policy.places? < decimals).then_some(Decimals { token, decimals })
@@ -183,6 +185,7 @@ pub fn of_transactions(matched: Matched, until_hash: B256, is_all: bool) -> Repo
         counts,
         omitted_funds: is_all.then_some(not_in_books.len() as u64),
         materiality,
+        named_wallets,
         decimals: tokens.into_iter().filter_map(rounded).collect(),
         rows,
         bridges,

@@ -8,7 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use import::{ImportError, LeftOut};
 use query::Ask;
-use reconciliation::{Money, Policy, Valuation, Version};
+use reconciliation::{Materiality, Money, Policy, Valuation, Version};
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::IntoParams;
 
@@ -23,6 +23,12 @@ pub struct PolicyParams {
     /// With the file `prices`: a difference that is worth less is immaterial.
     #[param(value_type = Option<String>)]
     threshold: Option<Money>,
+    /// Allows a `threshold` that is above a tenth of the value of all that is compared.
+    #[serde(default)]
+    accept_threshold: bool,
+    /// Adds up the rows of each fund's wallets, and compares the sums. By default each wallet is compared.
+    #[serde(default)]
+    pub sum_wallets: bool,
 }
 
 /// A query string with the parameters `T`, and those of the comparison.
@@ -59,18 +65,22 @@ impl PolicyParams {
         params: &FileParams,
         books: &LeftOut,
     ) -> Result<Valuation> {
-        let (Self { places, truncated, threshold }, [prices, exclude]) = (self, &upload.beside);
+        let (Self { places, truncated, threshold, accept_threshold, .. }, [prices, exclude]) = (self, &upload.beside);
         if *truncated && places.is_none() {
             return Err(ApiError::invalid("books that are truncated need their number of places (--places)"));
         }
         if threshold.as_ref().is_some_and(|it| it.is_negative() || prices.is_none()) {
             return Err(ApiError::invalid("a threshold cannot be negative, and needs a file of prices (--prices)"));
         }
+        if *accept_threshold && threshold.is_none() {
+            return Err(ApiError::invalid("there is no threshold to accept (--threshold)"));
+        }
         let [prices_sha256, exclude_sha256] = [prices, exclude].map(|file| file.as_ref().map(|it| it.sha256));
         let policy = Policy {
             places: *places,
             truncated: *truncated,
             threshold: threshold.clone(),
+            accept_threshold: *accept_threshold,
             prices_sha256,
             exclude_sha256,
         };
@@ -82,6 +92,16 @@ impl PolicyParams {
         });
         Ok(Valuation { policy, version: Version::default(), prices: prices.await?, excluded: excluded.await? })
     }
+}
+
+/// Refuses a threshold that is out of proportion to what was compared, unless the user has accepted it.
+pub fn check_threshold(materiality: Option<&Materiality>) -> Result<()> {
+    let Some(scale) = materiality.filter(|it| it.lacks_consent()).and_then(Materiality::scale) else { return Ok(()) };
+    Err(ApiError::invalid(format!(
+        "the threshold is above a tenth of the value compared. {scale} Check that the prices are those of one whole token, in \
+         the threshold's currency, and not in thousands or millions. Then lower the threshold, or accept it \
+         (--accept-threshold)"
+    )))
 }
 
 async fn read<T: Default>(

@@ -1,6 +1,6 @@
 //! Reads a file of transactions, settles its period, and has it matched with the movements.
 
-use super::policy::Asked;
+use super::policy::{Asked, check_threshold};
 use crate::http::books::BooksUpload;
 use crate::http::error::{ApiError, Result};
 use crate::http::files::{Unread, check_dated_titles, with_lists};
@@ -34,7 +34,8 @@ pub struct MatchParams {
     /// `dmy` or `mdy`, for a date such as 01/02/2026. By default, as the file's other dates show.
     #[param(value_type = Option<String>)]
     date_order: Option<DateOrder>,
-    /// `day` or `transaction`: the most whose receipts and payments one row may net. By default, as the file shows.
+    /// `day` or `transaction`: the most whose receipts and payments one row may net. Without it, a row that
+    /// matches only as a day's net amount is refused.
     #[param(value_type = Option<String>)]
     netting: Option<Netting>,
     /// The last block in which a row's movement is looked for, in the form of `at`. By default, W, or W at a period's close.
@@ -84,13 +85,16 @@ impl Matched {
             registered.filter(|&name| fund.is_none() && caller.user.may_see(name) && !entries.contains_key(name));
         let not_in_books = omitted.map(String::from).collect();
 
-        let question = Arc::new(TransactionsQuestion { entries, terms, valuation, horizon });
+        let named_wallets =
+            block_in_place(|| holdings::use_wallets(&mut entries, (&as_of(&bound), &terms), policy.sum_wallets))?;
+        let question = Arc::new(TransactionsQuestion { entries, terms, valuation, horizon, named_wallets });
         let answer = node.holdings.reconcile_transactions(&as_of(&bound), &question, memory).await?;
         let materiality = block_in_place(|| {
             doubts
                 .judge(&answer.result, params.exact_digits)
                 .map(|()| answer.result.materiality(&question.valuation.policy))
         })?;
+        check_threshold(materiality.as_ref())?;
         Ok(Self {
             caller,
             bound,

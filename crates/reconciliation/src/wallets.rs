@@ -1,0 +1,43 @@
+//! What a reconciliation made of the wallets that its books name.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Not;
+
+/// An answer and a certificate have this unless no row names a wallet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedWallets {
+    /// Those with a row that names a wallet, in order.
+    pub funds: Vec<String>,
+    /// Whether the user had their wallets added up. Otherwise each wallet was compared.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub summed: bool,
+    /// How many of their balances name no wallet, and so were compared with the fund's sum. 0 if all were summed.
+    #[serde(default, skip_serializing_if = "crate::transactions::is_zero")]
+    pub without_wallet: u64,
+}
+
+impl NamedWallets {
+    pub fn unless_empty(self) -> Option<Self> {
+        (!self.funds.is_empty()).then_some(self)
+    }
+
+    pub fn is_by_wallet(&self, fund: &str) -> bool {
+        !self.summed && self.funds.binary_search_by(|it| it.as_str().cmp(fund)).is_ok()
+    }
+
+    /// Which was done.
+    pub fn words(&self) -> String {
+        let how = if self.summed { "whose wallets were added up" } else { "that were compared wallet by wallet" };
+        format!("Funds {how}: {}.", self.funds.len())
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let what = match (self.summed, self.without_wallet) {
+            (true, _) => self.words(),
+            (false, 0) => return None,
+            (false, rows) => format!("Rows that name no wallet, and were compared with their fund's sum: {rows}."),
+        };
+        Some(what + " An amount that is booked in the wrong one of a fund's wallets is not found there.")
+    }
+}
