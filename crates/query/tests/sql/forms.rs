@@ -56,12 +56,6 @@ async fn a_frames_offset_may_be_a_fraction_only_over_floats() {
 }
 
 #[tokio::test]
-async fn known_issue_a_negative_interval_is_taken_as_a_frames_offset() {
-    let sum = "sum(n) over (order by to_timestamp(n) range interval '-1 second' preceding)";
-    expect(&[(format!("select {sum} from generate_series(1, 3) s(n)"), "-,-,-")]).await;
-}
-
-#[tokio::test]
 async fn values_whose_types_the_planner_mistakes_are_answered_or_refused_with_advice() {
     let steps = |cast| {
         format!(

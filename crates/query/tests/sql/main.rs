@@ -8,6 +8,7 @@ mod differences;
 mod exports;
 mod fixture;
 mod forms;
+mod frames;
 mod gaps;
 mod generated;
 mod grammar;

@@ -5,12 +5,19 @@ use crate::exact::function::Exact;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, cast};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Window, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
+};
 use std::sync::Arc;
+
+/// DataFusion takes a time that is out of range for the end of the partition, with the rows that have no time.
+const MAX_YEARS: i32 = 10_000;
+const DAY_NANOS: i128 = 86_400_000_000_000;
 
 pub(crate) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()> {
     let (name, args) = (call.fun.name(), &call.params.args);
     let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
+    check_frame(frame)?;
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
         _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
@@ -21,6 +28,39 @@ pub(crate) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
         }
         _ => Ok(()),
     }
+}
+
+/// Refuses a frame that may start after it ends, for any row. DataFusion would take rows out of a total that were never
+/// in it. Its own check takes a month for longer than any number of days, and lets a negative interval pass.
+fn check_frame(frame: &WindowFrame) -> Result<()> {
+    use WindowFrameBound::{Following, Preceding};
+    for offset in [&frame.start_bound, &frame.end_bound].into_iter().filter_map(offset_of) {
+        let ScalarValue::IntervalMonthDayNano(Some(offset)) = offset else { continue };
+        if offset.months < 0 || offset.days < 0 || offset.nanoseconds < 0 {
+            return invalid!("no part of a frame's offset may be negative: change PRECEDING or FOLLOWING instead");
+        } else if offset.months / 12 + offset.days / 365 > MAX_YEARS {
+            return invalid!("a frame's offset may be {MAX_YEARS} years at most: write UNBOUNDED instead");
+        }
+    }
+    let (near, far) = match (&frame.start_bound, &frame.end_bound) {
+        (Following(near), Following(far)) | (Preceding(far), Preceding(near)) if !far.is_null() => (near, far),
+        _ => return Ok(()),
+    };
+    let is_in_order = match (near, far) {
+        (ScalarValue::IntervalMonthDayNano(Some(near)), ScalarValue::IntervalMonthDayNano(Some(far))) => {
+            let days = 28 * i128::from(far.months - near.months) + i128::from(far.days - near.days);
+            // `<=` compares months first, so the further offset has no fewer, and the shortest month is the worst case.
+            near <= far && days * DAY_NANOS + i128::from(far.nanoseconds) >= i128::from(near.nanoseconds)
+        }
+        _ => near <= far,
+    };
+    if !is_in_order {
+        return invalid!(
+            Unsupported: "a frame that may start after it ends is not supported: put its offsets in order, and write \
+            intervals in the same units, since a month has 28 to 31 days"
+        );
+    }
+    Ok(())
 }
 
 /// DataFusion takes NULL for 1, and has `nth_value` count back from the end.
