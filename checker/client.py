@@ -87,7 +87,10 @@ CONTENT_TYPES = {"[": "application/json", "{": "application/json", "-": f"multip
 OWN_NAMES = re.compile(r"\b(?:0x[0-9a-f]{40}|(?:audit|analyst)-\w+-\d+|Audit\w+|Deposit)\b")
 """Wallets, and the admin's names for funds, users and events."""
 
-CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\) \[.*\]")
+CSV_BOUND = re.compile(
+    r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)"
+    r"(?:; bound (\d+) (0x\w+))?;[^()]*\) \[.*\]"
+)
 
 
 @dataclass(frozen=True)
@@ -226,6 +229,8 @@ def _export(text: str) -> Json:
     if bound := CSV_BOUND.fullmatch(heading[-1]):
         reply |= {"certified": bound[1] == "certified", "block": int(bound[2]), "block_hash": bound[3]}
         reply |= {"funds_version": int(bound[4]), "decoder_version": int(bound[5])}
+        if bound[6]:
+            reply |= {"last_read": reply["block"], "block": int(bound[6]), "block_hash": bound[7]}
     return reply
 
 

@@ -160,6 +160,8 @@ def sql(case: Case) -> Verdicts:
         note = entry.ask.get("note", {})
         if "query" in note and not entry.bounded:
             yield entry, "names no bound"
+        elif "query" in note and entry.reply.get("last_read", note["last"]) != note["last"]:
+            yield entry, f"the file says that its rows end at block {entry.reply['last_read']}"
         elif "query" in note and case.is_canonical(entry):
             scope = Scope(case.chain, note["first"], note["last"], note["wallet"], note["tx"], entry.reply["block"])
             if note["query"] in WIDE:

@@ -59,12 +59,14 @@ fn heading(bound: Stamp, part: &str) -> String {
     let block =
         bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
     let warnings = String::from_iter(warning::of_bound(&bound).iter().map(|it| format!("; {}", it.briefly())));
-    format!(
-        "{standing} at {block} (funds version {}; decoder version {}{part}{warnings}) [{}]",
+    let heading = format!(
+        "{standing} at {block} (funds version {}; decoder version {}{part}; {}{warnings}) [{}]",
         bound.funds_version,
         bound.decoder_version,
+        bound.finality(),
         bound.pins()
-    )
+    );
+    if heading.contains(',') { format!("\"{heading}\"") } else { heading }
 }
 
 /// Any text as a cell of a CSV file. It is quoted if it must be, or if it `is_reserved` for another meaning.

@@ -157,6 +157,9 @@ pub struct BoundOptions {
     /// Allows blocks past W. Such an answer is marked as not certified
     #[arg(long)]
     provisional: bool,
+    /// Asks for the figures so far: SQL may use a block or a time in any way, in a table with no upper limit
+    #[arg(long)]
+    so_far: bool,
     #[command(flatten)]
     #[serde(flatten)]
     versions: VersionOptions,
@@ -184,7 +187,7 @@ impl SubjectOptions {
 impl BoundOptions {
     pub fn add_to(&self, call: Call) -> Call {
         let call = call.with("at", self.at.as_ref()).with("provisional", self.provisional.then_some(true));
-        self.versions.add_to(call).with("period", self.period.as_ref())
+        self.versions.add_to(call.with("so_far", self.so_far.then_some(true))).with("period", self.period.as_ref())
     }
 }
 

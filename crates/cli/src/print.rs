@@ -104,10 +104,11 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     let [block, hash, time, funds, decoder] =
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
     let standing = if reply["certified"] == true { "Certified" } else { uncertified };
-    let pins = ledger::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
+    let stamp = ledger::Stamp::deserialize(reply);
+    let (pins, finality) = stamp.map(|stamp| (stamp.pins(), stamp.finality())).unwrap_or_default();
     let items = if reply["omits_items"] == true { OMITS_ITEMS } else { "" };
     format!(
-        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{items}"
+        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}\nThe figures are {finality}{items}"
     )
 }
 

@@ -7,7 +7,7 @@ use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// The most rows in a page.
 pub const MAX_PAGE_ROWS: usize = 10_000;
@@ -25,6 +25,8 @@ pub struct Cursor {
     pub subject: Option<Subject>,
     pub block: Height,
     pub block_hash: B256,
+    /// The first page was not final, and so neither are the others.
+    pub so_far: bool,
     pub funds: FundsVersion,
     pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
@@ -74,6 +76,7 @@ impl Cursor {
             subject,
             block,
             block_hash,
+            so_far: false,
             funds,
             tokens,
             decoder,
@@ -95,6 +98,10 @@ impl Cursor {
     /// The same place in the balances that are not of items.
     pub fn without_items(self) -> Self {
         self.of(List::HoldingsWithoutItems)
+    }
+
+    pub fn so_far_unless(self, is_final: bool) -> Self {
+        Self { so_far: !is_final, ..self }
     }
 
     pub fn omits_items(&self) -> bool {
@@ -234,6 +241,7 @@ mod tests {
             subject: Some(Subject::Fund("oak".into())),
             block: 9000,
             block_hash: B256::repeat_byte(1),
+            so_far: true,
             funds: FundsVersion(2),
             tokens: TokensVersion(7),
             decoder: DecoderVersion(3),

@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub certified: bool,
-    pub chain_id: u64,
     pub block: Option<Height>,
     pub block_hash: Option<B256>,
+    /// All that it reads ends at a limit or a bound that the user stated, so later blocks cannot change it.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    pub chain_id: u64,
     #[serde(serialize_with = "rfc3339")]
     pub time: Option<Timestamp>,
     pub funds_version: FundsVersion,
@@ -41,6 +44,7 @@ impl Stamp {
             chain_id,
             block: None,
             block_hash: None,
+            is_final: false,
             time: None,
             funds_version: funds,
             tokens_version: tokens,
@@ -50,6 +54,15 @@ impl Stamp {
             decoder_digest: view.decoders.digest(decoder),
             lacks_native_coin: !view.chain_kind.is_corvid(),
             unknown_chain: !view.chain_kind.is_known(chain_id),
+        }
+    }
+
+    /// How every interface says whether the answer is final.
+    pub fn finality(&self) -> String {
+        match self.block {
+            _ if self.is_final => "final".into(),
+            Some(block) => format!("so far, through block {block}"),
+            None => "so far".into(),
         }
     }
 

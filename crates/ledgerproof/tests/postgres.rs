@@ -29,7 +29,7 @@ use world::{SMALL_CHAIN, THREE_NODES, World};
 /// Within the chain's history.
 const BLOCK: u64 = 500;
 const LARGEST: &str = "115792089237316195423570985008687907853269984665640564039457584007913129639935";
-const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block";
+const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.tx_index + b.tx_index <> c.tx_index";
 
 fn url(world: &World) -> &str {
     &world.cluster.manifest.nodes[0].pg
@@ -193,6 +193,20 @@ async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> 
     session.rows("SET at = 999999999").await?;
     assert_starts(&session.refusal(LAST).await, "55000 past_watermark: ");
     assert_eq!(session.rows("SELECT relname FROM pg_class WHERE oid = 'funds'::regclass").await?, ["funds"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notice_says_whether_the_answer_is_final_and_so_far_can_be_set_in_a_transaction() -> Result<()> {
+    const TOTAL: &str = "SELECT sum(block) FROM blocks";
+    let world = World::certified(SMALL_CHAIN).await?;
+    let mut session = Session::of_admin(&world).await?;
+    assert_starts(&session.refusal(TOTAL).await, "55000 past_watermark: ");
+    assert_eq!(session.rows(&format!("SET at = 4; BEGIN; {TOTAL} WHERE block <= 3")).await?, ["6"]);
+    assert!(session.notices.try_recv()?.ends_with("]; final"));
+    assert_eq!(session.rows(&format!("SET ledgerproof.so_far = on; SHOW so_far; {TOTAL}")).await?, ["on", "10"]);
+    assert!(session.notices.try_recv()?.ends_with("]; so far, through block 4"));
+    assert_starts(&session.refusal(&format!("{TOTAL} WHERE block < 999999999")).await, "55000 past_watermark: ");
     Ok(())
 }
 

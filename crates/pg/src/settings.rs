@@ -15,6 +15,7 @@ const MAX_VALUE_BYTES: usize = 256;
 const AT: &str = "ledgerproof.at";
 const PERIOD: &str = "ledgerproof.period";
 const PROVISIONAL: &str = "ledgerproof.provisional";
+const SO_FAR: &str = "ledgerproof.so_far";
 const FUNDS_VERSION: &str = "ledgerproof.funds_version";
 const TOKENS_VERSION: &str = "ledgerproof.tokens_version";
 const DECODER_VERSION: &str = "ledgerproof.decoder_version";
@@ -40,6 +41,7 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     (AT, "", Any),
     (PERIOD, "", Any),
     (PROVISIONAL, "off", Any),
+    (SO_FAR, "off", Any),
     (FUNDS_VERSION, "", Any),
     (TOKENS_VERSION, "", Any),
     (DECODER_VERSION, "", Any),
@@ -95,6 +97,8 @@ pub const REPORTED: [&str; 12] = [
 pub struct Settings {
     values: BTreeMap<&'static str, String>,
     pub ask: Ask,
+    /// It is apart from `ask`, since it has no bearing on the bound, and so may change within a transaction.
+    pub so_far: bool,
     pub zone: Zone,
     pub timeout: Option<Duration>,
     /// The client is a PostgreSQL server. `postgres_fdw` always leaves only `pg_catalog` on its search path, as no
@@ -108,6 +112,7 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
         "at" | "block" => AT,
         "period" => PERIOD,
         "provisional" => PROVISIONAL,
+        "so_far" => SO_FAR,
         "funds_version" => FUNDS_VERSION,
         "tokens_version" => TOKENS_VERSION,
         "decoder_version" => DECODER_VERSION,
@@ -182,9 +187,10 @@ impl Settings {
         match name {
             AT => self.ask.at = given.map(str::parse).transpose().map_err(|error| wrong(&format!("{error}")))?,
             PERIOD => self.ask.period = given.map(str::parse).transpose().map_err(|error: String| wrong(&error))?,
-            PROVISIONAL => {
-                self.ask.provisional = boolean(value).ok_or_else(|| wrong("it is on or off"))?;
-                shown = if self.ask.provisional { "on" } else { "off" };
+            PROVISIONAL | SO_FAR => {
+                let switch = if name == SO_FAR { &mut self.so_far } else { &mut self.ask.provisional };
+                *switch = boolean(value).ok_or_else(|| wrong("it is on or off"))?;
+                shown = if *switch { "on" } else { "off" };
             }
             FUNDS_VERSION | TOKENS_VERSION | DECODER_VERSION => {
                 let pin = given.map(str::parse::<Pin>).transpose().map_err(|error| wrong(&error.to_string()))?;

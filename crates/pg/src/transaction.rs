@@ -229,8 +229,9 @@ pub fn describe(bound: &Stamp) -> String {
         (Some(block), Some(hash), None) => format!("{standing} through block {block} ({hash})"),
         _ => "no block is certified yet".into(),
     };
+    let (pins, finality) = (bound.pins(), bound.finality());
     let warnings = String::from_iter(warning::of_bound(bound).iter().map(|warning| format!("; {warning}")));
-    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]{warnings}", bound.pins())
+    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{pins}]; {finality}{warnings}")
 }
 
 #[cfg(test)]

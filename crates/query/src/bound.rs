@@ -18,6 +18,8 @@ use store::Store;
 pub struct Ask {
     pub at: Option<At>,
     pub provisional: bool,
+    /// The figures so far are wanted. SQL may then use a block or a time in any way, and `at` makes nothing final.
+    pub so_far: bool,
     /// A closed period, which gives the versions, and the bound unless `at` is an earlier one.
     pub period: Option<PeriodName>,
     pub funds_version: Option<FundsVersion>,
@@ -42,6 +44,8 @@ pub struct Bound {
     pub block_hash: B256,
     pub time: Millis,
     pub certified: bool,
+    /// Whether balances and movements at it are final.
+    pub is_final: bool,
     pub funds_version: FundsVersion,
     pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
@@ -99,6 +103,7 @@ impl Bound {
             block_hash,
             time,
             certified: !ask.provisional,
+            is_final: !ask.provisional && (ask.period.is_some() || ask.at.is_some() && !ask.so_far),
             funds_version,
             tokens_version,
             decoder_version,
@@ -111,6 +116,7 @@ impl Bound {
             certified: self.certified,
             block: Some(self.block),
             block_hash: Some(self.block_hash),
+            is_final: self.is_final,
             time: timestamp(self.time),
             ..Stamp::unbounded(
                 &self.view,
@@ -255,7 +261,11 @@ fn segment_at(view: &State, block: Height) -> Result<&Segment, QueryError> {
     segment.ok_or_else(|| QueryError::Unavailable(format!("block {block} is not stored")))
 }
 
-async fn hash_and_time(view: &State, store: &dyn Store, block: Height) -> Result<(B256, Millis), QueryError> {
+pub(crate) async fn hash_and_time(
+    view: &State,
+    store: &dyn Store,
+    block: Height,
+) -> Result<(B256, Millis), QueryError> {
     let segment = segment_at(view, block)?;
     if block == segment.span().last() {
         return Ok((segment.summary.last_hash, segment.summary.last_time));

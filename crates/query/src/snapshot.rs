@@ -6,13 +6,14 @@ use crate::{Ask, Bound, QueryError, Stamp};
 use ledger::View;
 use locator::Locator;
 use segment::Decoder;
-use sql::watermark::Horizon;
+use sql::watermark::{Horizon, Stated};
 use std::sync::Arc;
 use store::Store;
 
 /// One view of the ledger with its bound. It keeps the view's files on disk, so let go of it when idle.
 #[derive(Clone)]
 pub struct Snapshot {
+    /// Each statement decides whether it is final.
     pub stamp: Stamp,
     pub(crate) ask: Ask,
     pub(crate) view: View,
@@ -23,6 +24,8 @@ pub struct Snapshot {
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
     pub horizon: Option<Horizon>,
+    /// Whether a table with no limit may have its blocks and times used in any way.
+    pub so_far: bool,
     bound: Result<Bound, QueryError>,
 }
 
@@ -38,7 +41,7 @@ impl Snapshot {
         let decoder = Decoder::of(&view.decoders, decoder_version).map_err(QueryError::unavailable)?;
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
         let stamp = match &bound {
-            Ok(bound) => bound.stamp(),
+            Ok(bound) => Stamp { is_final: false, ..bound.stamp() },
             Err(error) if ask.at.is_some() || ask.period.is_some() => return Err(error.clone()),
             // Gaps matter most when nothing is certified.
             Err(_) => Stamp::unbounded(&view, versions),
@@ -49,10 +52,15 @@ impl Snapshot {
             let time = view.chain_kind.closed_through(time_of(&view, &*store, block).await?);
             // No later block is in a closed period, whatever its time.
             let time_falls = ask.period.is_none() && view.time_falls_at().is_some();
-            horizon = Some(Horizon { block, time, time_falls });
+            let stated = match (ask.period, ask.at) {
+                (Some(_), _) => Stated::Period,
+                (None, Some(_)) => Stated::Bound,
+                (None, None) => Stated::Nothing,
+            };
+            horizon = Some(Horizon { block, time, time_falls, stated });
         }
         let (locator, examine) = (config.locator.clone(), config.examine.clone());
-        Ok(Self { stamp, ask, view, store, locator, examine, holders, decoder, horizon, bound })
+        Ok(Self { stamp, ask, view, store, locator, examine, holders, decoder, horizon, so_far: ask.so_far, bound })
     }
 
     /// Fails while no block can be answered for.

@@ -39,6 +39,7 @@ interface Me {
 
 interface Stamp {
   certified: boolean;
+  final: boolean;
   block: number | null;
   block_hash: string | null;
   time: string | null;

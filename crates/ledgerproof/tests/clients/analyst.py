@@ -16,7 +16,7 @@ import psycopg
 import sqlalchemy
 
 LARGEST = 2**256 - 1
-ENDLESS = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block"
+ENDLESS = "SELECT count(*) FROM events a, events b, events c WHERE a.tx_index + b.tx_index <> c.tx_index"
 
 
 def values_are_exact(url: str) -> None:

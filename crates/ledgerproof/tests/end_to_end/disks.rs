@@ -14,7 +14,7 @@ const QUESTION: &str = "SELECT 'only the log has this'";
 async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no_source_answers() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
-    let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279"]);
+    let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279", "--so-far"]);
     let before = events().await?["rows"].take();
     cli(admin, &["sql", QUESTION]).await?;
     let has_question = |log: &Value| log["entries"].to_string().contains(QUESTION);

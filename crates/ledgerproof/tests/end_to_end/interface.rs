@@ -1,5 +1,6 @@
 //! What HTTP and the command line refuse, and how.
 
+use crate::operations::{cli, text};
 use crate::world::World;
 use anyhow::Result;
 use harness::Oracle;
@@ -54,6 +55,54 @@ async fn questions_past_w_are_refused_or_marked_provisional() -> Result<()> {
     assert_eq!(answer["certified"], false);
     assert_eq!(answer["block_hash"], rpc.blocks(W + 1..=W + 1).await?[0].hash);
     assert_eq!(answer["rows"], json!([[rpc.logs(W + 1..=W + 1).await?.len()]]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_answer_says_whether_it_is_final() -> Result<()> {
+    let world = World::certified(STILL_CHAIN).await?;
+    let (client, admin, fund) = (world.client(), &world.cluster.manifest, world.chain.funds()?.names().remove(0));
+    cli(admin, &["period", "close", "FY", "--at=600"]).await?;
+    let books = world.turn.site.write("books.csv", &format!("fund,token,amount\n{fund},0x{:040},0\n", 1))?;
+    let printed = async |question: &[&str], options: &[&str]| {
+        let mut command = tokio::process::Command::new(&world.turn.site.binary);
+        command.args(question).args(options).args(["--url", client.url(), "--token", &admin.token]);
+        anyhow::Ok(String::from_utf8(command.output().await?.stdout)?)
+    };
+    let questions: [&[&str]; 7] = [
+        &["holdings", &fund],
+        &["holdings", &fund, "--by-wallet"],
+        &["statement", &fund],
+        &["statement", &fund, "--movements"],
+        &["statement", &fund, "--every=month"],
+        &["reconcile", text(&books), "--unit=base"],
+        &["sql", &format!("select * from holdings('{fund}')")],
+    ];
+    let bounds = [(None, false), (Some("--at=600"), true), (Some("--period=FY"), true)];
+    for (question, (bound, is_final)) in questions.into_iter().flat_map(|it| bounds.map(|bound| (it, bound))) {
+        let words = if is_final { " final" } else { " so far, through block 639" };
+        for (format, mark) in [("table", words), ("csv", words), ("json", &format!(r#""final":{is_final}"#))] {
+            let printed = printed(question, &[bound.as_slice(), &["--format", format]].concat()).await?;
+            assert!(printed.contains(mark), "{question:?} {bound:?} {format}: {printed:.2000}");
+        }
+    }
+
+    for path in ["/v1/holdings", "/v1/holdings/wallets", "/v1/statement", "/v1/movements"] {
+        for at in [None, Some(("at", W.to_string()))] {
+            let question = [&[("fund", fund.clone()), ("limit", "1".into())], at.as_slice()].concat();
+            let first = client.get(path, &question).await?.ok()?;
+            let second = client.get(path, &[("cursor", first["next"].as_str().unwrap().into())]).await?.ok()?;
+            assert_eq!([&first["final"], &second["final"]], [at.is_some(); 2], "{path}");
+        }
+    }
+
+    let weighted = ["sql", "select sum(600 - block) from blocks"];
+    assert!(cli(admin, &[&weighted[..], &["--at=600"]].concat()).await.is_err());
+    for (option, is_final, total) in [("--period=FY", true, 180_300), ("--so-far", false, 179_520)] {
+        let answer = cli(admin, &[&weighted[..], &[option]].concat()).await?;
+        assert_eq!((&answer["final"], &answer["rows"]), (&json!(is_final), &json!([[total]])), "{option}");
+        assert!(cli(admin, &["sql", "select count(*) from blocks where block <= 640", option]).await.is_err());
+    }
     Ok(())
 }
 

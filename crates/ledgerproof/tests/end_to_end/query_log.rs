@@ -12,11 +12,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
-const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.block + b.block <> c.block";
+const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a.tx_index + b.tx_index <> c.tx_index";
 
 /// Several MiB of rows come before its error.
-const FAILS_MIDWAY: &str =
-    "SELECT a.block, 1 / (a.block - 1200) FROM events a, (SELECT 1 UNION ALL SELECT 2) b ORDER BY 1";
+const FAILS_MIDWAY: &str = "SELECT a.block, 1 / (a.block - 1200) FROM events a, (SELECT 1 UNION ALL SELECT 2) b WHERE a.block <= 1200 ORDER BY 1";
 
 /// The one entry for `request`, once it has its end.
 async fn only_entry(world: &World, request: &str) -> Result<Value> {

@@ -26,11 +26,15 @@ const WAITING_PARTS: usize = 4;
 impl Answer {
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
+            let ending = (&mut self.ending).await?;
             // The heading can warn only of what was read for the first rows.
             let mut next = self.batches.try_next().await?;
             let found = self.findings.warning().map(|it| format!("; {}", it.briefly())).unwrap_or_default();
-            let mut out =
-                Csv::narrowed(self.columns.fields().iter().map(|field| field.name()), Some(self.bound), &found);
+            let mut out = Csv::narrowed(
+                self.columns.fields().iter().map(|field| field.name()),
+                Some(ending.stamp),
+                &(ending.in_heading() + &found),
+            );
             let mut memory = self.memory.hold(0);
             while let Some(batch) = next {
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
@@ -55,7 +59,7 @@ impl Answer {
                 return Err(QueryError::Invalid("a Parquet file needs a column: select one".into()));
             }
             let schema = Arc::new(parquet_schema(&self.columns));
-            let bound = KeyValue::new(BOUND_KEY.into(), serde_json::to_string(&self.bound).ok());
+            let bound = KeyValue::new(BOUND_KEY.into(), serde_json::to_string(&(&mut self.ending).await?).ok());
             let properties = WriterProperties::builder()
                 .set_compression(Compression::ZSTD(ZstdLevel::default()))
                 .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))

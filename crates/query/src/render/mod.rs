@@ -1,14 +1,16 @@
 //! An answer, and the formats that it is sent in.
 
+mod ending;
 mod export;
 mod json;
 
 pub use api::{Csv, csv_cell};
+pub(crate) use ending::Ending;
 
 use crate::{QueryError, Stamp};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use futures::stream::BoxStream;
+use futures::{future::BoxFuture, stream::BoxStream};
 use ledger::warning::{self, Warning};
 use sql::exact::type_name;
 use sql::exact::{convert::convert, is_ours, time::texts, zone::Zone};
@@ -22,6 +24,8 @@ pub struct Answer {
     pub columns: SchemaRef,
     pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
     pub findings: Findings,
+    /// Only a file waits for it.
+    pub(crate) ending: BoxFuture<'static, Result<Ending, QueryError>>,
     pub(crate) threads: tokio::runtime::Handle,
     pub(crate) json_bytes: usize,
     pub(crate) memory: admission::Account,

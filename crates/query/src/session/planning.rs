@@ -3,7 +3,7 @@
 use super::plan_cache::{Cached, LookUp};
 use super::{Session, Sql};
 use crate::threads::{preemptible, run_on, run_within};
-use crate::{Param, ParamType, QueryError, exec::finished};
+use crate::{Param, ParamType, QueryError, Snapshot, exec::finished};
 use admission::{Held, Turn};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::{SessionState, context::SQLOptions};
@@ -21,6 +21,8 @@ use tokio::runtime::Handle;
 const SHORT_TEXT_BYTES: usize = 1000;
 
 pub(super) struct Planned {
+    /// As its limits were checked on it.
+    pub written: LogicalPlan,
     pub logical: LogicalPlan,
     /// With one partition: splitting a plan costs more than a point query does.
     pub physical: Arc<dyn ExecutionPlan>,
@@ -30,14 +32,22 @@ pub(super) struct Planned {
     pub is_look_up: bool,
     /// Whether it reads the clock or the open gaps.
     pub reads_present: bool,
+    /// Whether later blocks cannot change what it reads of the chain.
+    pub is_final: bool,
     pub memory: Held,
 }
 
 impl Planned {
-    async fn new(logical: LogicalPlan, state: &SessionState, memory: Held) -> Result<Self, QueryError> {
+    async fn new(
+        written: LogicalPlan,
+        logical: LogicalPlan,
+        state: &SessionState,
+        memory: Held,
+    ) -> Result<Self, QueryError> {
         let physical = state.query_planner().create_physical_plan(&finished(&logical)?, state).await?;
         let columns = shown(&numerics::results(&logical));
-        Ok(Self { logical, physical, columns, is_explained: false, is_look_up: false, reads_present: false, memory })
+        let (is_explained, is_look_up, reads_present, is_final) = Default::default();
+        Ok(Self { written, logical, physical, columns, is_explained, is_look_up, reads_present, is_final, memory })
     }
 }
 
@@ -114,11 +124,9 @@ impl Session {
                 if let Some((cached, logical)) = look_up.as_ref().and_then(|it| self.engine.plans.get(it, &self.tables))
                 {
                     let memory = self.memory.try_hold(cached.bytes)?;
-                    self.check_watermark(&cached.written, &self.share.state)?;
-                    return Ok((
-                        turn,
-                        Planned { is_look_up: true, ..Planned::new(logical, &self.share.state, memory).await? },
-                    ));
+                    let is_final = self.check_watermark(&cached.written, &self.share.state)?;
+                    let planned = Planned::new(cached.written.clone(), logical, &self.share.state, memory).await?;
+                    return Ok((turn, Planned { is_look_up: true, is_final, ..planned }));
                 }
                 // The turn lasts until the planner has stopped, even if nobody waits for that.
                 let planning =
@@ -142,19 +150,22 @@ impl Session {
             other => (other, false),
         };
         zones::check(&plan, &self.zone)?;
-        self.check_watermark(&plan, self.state())?;
-        let written = look_up.map(|look_up| (look_up, plan.clone()));
+        let (is_final, written) = (self.check_watermark(&plan, self.state())?, plan.clone());
         let logical = passes::optimized(ties::broken(plan)?, self.state())?;
         let mut is_look_up = false;
-        if let Some((look_up, written)) = written {
-            let plans = Cached { bytes: size::planning_bytes(&written)?, written, optimized: logical.clone() };
+        if let Some(look_up) = look_up {
+            let plans =
+                Cached { bytes: size::planning_bytes(&written)?, written: written.clone(), optimized: logical.clone() };
             is_look_up = self.engine.plans.insert(look_up, plans).is_some();
         }
-        Ok(Planned { is_explained, is_look_up, reads_present, ..Planned::new(logical, self.state(), memory).await? })
+        let planned = Planned::new(written, logical, self.state(), memory).await?;
+        Ok(Planned { is_explained, is_look_up, reads_present, is_final, ..planned })
     }
 
-    fn check_watermark(&self, plan: &LogicalPlan, state: &SessionState) -> Result<(), QueryError> {
-        let checked = self.snapshot().horizon.map_or(Ok(()), |horizon| watermark::check(plan, horizon, state));
+    /// Gives whether the answer is final.
+    fn check_watermark(&self, plan: &LogicalPlan, state: &SessionState) -> Result<bool, QueryError> {
+        let &Snapshot { horizon, so_far, .. } = self.snapshot();
+        let checked = horizon.map_or(Ok(false), |horizon| watermark::check(plan, horizon, so_far, state));
         let advice = ". To go past W, ask later, or for provisional data";
         checked.map_err(|error| crate::bound::with_outlook(error.into(), &self.snapshot().view, None, advice))
     }

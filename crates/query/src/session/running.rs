@@ -4,6 +4,7 @@ use super::company::{Alone, Member};
 use super::{Session, Sql, planning::Planned};
 use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
 use crate::exec::{bare_context, barriers, finished};
+use crate::render::Ending;
 use crate::supervision::{Running, Supervisor};
 use crate::threads::{preemptible, produce_on, run_on, run_within};
 use crate::{Answer, Param, QueryError, Stamp, engine::QueryClass, memory::Pool, tables::scan::work};
@@ -37,7 +38,17 @@ impl Session {
         self.memory.check_node()?;
         let (engine, supervisor) = (&self.engine, self.supervisor());
         let (mut turn, planned) = supervisor.clone().watch(self.clone().plan(sql, params)).await?;
-        let Planned { logical, mut physical, columns, is_explained, is_look_up, reads_present, memory } = planned;
+        let Planned {
+            written,
+            logical,
+            mut physical,
+            columns,
+            is_explained,
+            is_look_up,
+            reads_present,
+            is_final,
+            memory,
+        } = planned;
         let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
         let (session, parts) = (self.clone(), watch::Sender::new(()));
         let run = Arc::new(Run { session, supervisor: supervisor.clone(), logical, columns: columns.clone(), parts });
@@ -71,8 +82,11 @@ impl Session {
         });
         let (json_bytes, memory) = (engine.config.json_bytes, self.memory.clone());
         // The same question would get other rows later.
-        let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
-        Ok(Answer { bound, columns, batches, findings: self.findings.clone(), threads, json_bytes, memory })
+        let certified = self.snapshot().stamp.certified && !reads_present;
+        let bound = Stamp { certified, is_final: certified && is_final, ..self.snapshot().stamp };
+        let session = self.clone();
+        let ending = async move { Ending::of(bound, &written, session.snapshot(), &session.share.state).await }.boxed();
+        Ok(Answer { bound, columns, batches, findings: self.findings.clone(), ending, threads, json_bytes, memory })
     }
 }
 

@@ -23,7 +23,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use ledger::{Ownership, User};
 use sql::exact::{ADDRESS, HASH, NUMERIC};
 use sql::tables::{FUNCTIONS, Function, Kind};
-use sql::{error::invalid, exact};
+use sql::{error::invalid, exact, watermark::End};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -248,11 +248,11 @@ impl TableFunctionImpl for IndexFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let call = self.call(args.exprs())?;
         if self.function != Function::Holdings {
-            return Ok(Kind::Index { is_one_list: call.is_one_list(), has_own_end: call.has_own_end() }.table(call));
+            return Ok(Kind::Index { is_one_list: call.is_one_list(), end: call.own_end() }.table(call));
         }
         let (fields, call) = (call.fields(), Arc::new(call));
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
-        Ok(lazy(&fields, move || {
+        Ok(lazy(Kind::Holdings { end: call.own_end() }, &fields, move || {
             let parts = call.clone().rows(0).try_collect::<Vec<_>>();
             let (parts, width) = (run_on(&call.index.home, parts), call.fields().len());
             async move {
@@ -356,9 +356,13 @@ impl Call {
         self.every.is_some() || self.list(0) != List::Balances
     }
 
-    fn has_own_end(&self) -> bool {
-        let starts = usize::from(self.has_period());
-        self.moments.len() > starts && self.moments[starts..].iter().all(Option::is_some)
+    fn own_end(&self) -> Option<End> {
+        let end = |moment: &Option<Edge>| match moment.as_ref()?.at {
+            At::Block(block) => Some(End { block: block.try_into().unwrap_or(i64::MAX), ..End::NONE }),
+            At::Time(time) => Some(End { time: time.as_millisecond(), ..End::NONE }),
+        };
+        let ends = self.moments.iter().skip(usize::from(self.has_period())).map(end).collect::<Option<Vec<_>>>()?;
+        ends.into_iter().reduce(End::later)
     }
 
     fn fields(&self) -> Vec<(&'static str, DataType)> {

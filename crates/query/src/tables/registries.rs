@@ -36,13 +36,14 @@ struct Lazy {
 type Maker = dyn Fn(&[Expr]) -> BoxFuture<'static, Columns> + Send + Sync;
 
 pub(super) fn lazy<F>(
+    kind: Kind,
     fields: &[(&str, DataType)],
     columns: impl Fn() -> F + Send + Sync + 'static,
 ) -> Arc<dyn TableProvider>
 where
     F: Future<Output = Columns> + Send + 'static,
 {
-    Kind::Registry.table(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
+    kind.table(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
 }
 
 pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
@@ -143,7 +144,7 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
                 ("note", Utf8),
             ];
             let snapshot = snapshot.clone();
-            return Some(lazy(&fields, move || gaps(snapshot.clone())));
+            return Some(lazy(Kind::Registry, &fields, move || gaps(snapshot.clone())));
         }
         _ => return None,
     };

@@ -17,7 +17,7 @@ async fn csv_defuses_formulas_and_keeps_negative_amounts() {
     let csv = whole(cluster.answer(sql, at(7)).await.unwrap().csv()).await.unwrap();
     let view = ledger::Ledger::view(&*cluster.ledger);
     let bound = format!(
-        "certified at block 7 {} (funds version 1; decoder version {1}) [funds 1:{2:.18} tokens 0:{4:.18} decoder {1}:{3:.18} chain 7447]",
+        "certified at block 7 {} (funds version 1; decoder version {1}; final) [funds 1:{2:.18} tokens 0:{4:.18} decoder {1}:{3:.18} chain 7447]",
         header(7).hash(),
         simulator().abis().len(),
         view.funds.digest(view.funds.version).to_string(),
@@ -42,6 +42,69 @@ async fn parquet_holds_exact_text_and_the_bound() {
     assert_eq!(column("amount_2"), edge_amounts().iter().map(ToString::to_string).collect::<Vec<_>>());
     assert_eq!(column("sender")[0], ALICE);
     assert_eq!(column("block_time")[0].parse::<jiff::Timestamp>().unwrap(), time(10, 0));
+}
+
+/// The block that a Parquet file names, and the one to resume after.
+pub async fn ends_of(cluster: &Cluster, sql: &str, ask: Ask) -> (u64, Option<u64>) {
+    let file = whole(cluster.answer(sql, ask).await.unwrap().parquet()).await.unwrap();
+    let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(file)).unwrap();
+    let bound: serde_json::Value = serde_json::from_str(&reader.schema().metadata()["ledgerproof.bound"]).unwrap();
+    let block = bound["block"].as_u64().unwrap();
+    assert_eq!(bound["block_hash"], header(block).hash().to_string(), "{sql}");
+    assert_eq!(bound["time"], time(block, 0).to_string(), "{sql}");
+    (block, bound["resume_after"].as_u64())
+}
+
+#[tokio::test]
+async fn an_export_names_the_last_block_that_it_reads_and_where_to_resume() {
+    let cluster = Cluster::new().await;
+    let midnight = "2025-12-25T00:00Z".parse().unwrap();
+    let eve = (0..W).rfind(|&block| time(block, 0) < midnight).unwrap();
+    let cases = [
+        ("transfers", W, Some(W)),
+        ("transfers where block >= 100", W, Some(W)),
+        ("transfers where block <= 100", 100, Some(100)),
+        ("transfers where block between 50 and 100 and block < 300", 100, Some(100)),
+        ("transfers where block / 100 = 2", 299, Some(299)),
+        ("transfers where block < 0", 0, None),
+        ("transfers where block_time < '2025-12-25'", eve, Some(eve)),
+        ("transfers where to_char(block_time, 'YYYY-MM-DD') = '2025-12-24' and block <= 500", eve, Some(eve)),
+        (&format!("transfers where block_time <= '{}'", time(77, 0)), 77, Some(77)),
+        ("transfers t join blocks b using (block) where t.block < 100", 99, Some(99)),
+        ("blocks b left join transfers t on t.block = b.block and t.block < 100", W, Some(99)),
+        ("transfers where block <= 100 and token in (select token from approvals)", W, Some(100)),
+        ("blocks where block <= 100 union all select * from blocks where block <= 200", 200, Some(100)),
+        ("transfers where block <= 100 or amount > 5", W, Some(100)),
+        ("transfers where block <= (select max(block) - 100 from blocks)", W, None),
+        ("transfers where block::text like '1_'", W, None),
+        ("transfers where block <= 100 order by block limit 5", 100, None),
+    ];
+    for (rows, block, resume_after) in cases {
+        let sql = format!("select * from {rows}");
+        assert_eq!(ends_of(&cluster, &sql, Ask::default()).await, (block, resume_after), "{sql}");
+        let count =
+            async |ask| cluster.ask(&format!("select count(*) from ({sql}) t"), ask).await.unwrap()["rows"].take();
+        assert_eq!(count(at(block)).await, count(Ask::default()).await, "{sql}");
+    }
+    assert_eq!(ends_of(&cluster, "select * from blocks where block <= 100", at(50)).await, (50, Some(50)));
+}
+
+#[tokio::test]
+async fn a_csv_heading_says_where_its_rows_end_and_whether_they_are_final() {
+    let cluster = Cluster::new().await;
+    for (limit, block, remarks) in [
+        ("where block <= 100", 100, &*format!("; bound 511 {}; final) [", header(W).hash())),
+        ("", W, "; so far, through block 511) ["),
+        ("limit 5", W, "; not for resuming; so far, through block 511) ["),
+        ("where block < 9 or tx_count = 1", W, "; resume after block 8; so far, through block 511) ["),
+    ] {
+        let answer = cluster.answer(&format!("select block from blocks {limit}"), Ask::default()).await.unwrap();
+        let file = String::from_utf8(whole(answer.csv()).await.unwrap()).unwrap();
+        let heading = file.lines().next().unwrap();
+        let quote = if remarks.contains(',') { "\"" } else { "" };
+        assert!(heading.starts_with(&format!("block,{quote}certified at block {block} ")), "{heading}");
+        assert!(heading.contains(remarks) && heading.ends_with(&format!("]{quote}")), "{heading}");
+    }
 }
 
 #[tokio::test]

@@ -77,6 +77,10 @@ pub fn provisional() -> Ask {
     Ask { provisional: true, ..Ask::default() }
 }
 
+pub fn so_far() -> Ask {
+    Ask { so_far: true, ..Ask::default() }
+}
+
 /// Every scan counts as wide, and so is scattered if it can be. A few groups are enough to be shuffled, and a few
 /// hundred rows too many to be broadcast.
 pub fn all_wide(config: &mut Config) {
@@ -252,12 +256,12 @@ impl Cluster {
     }
 
     /// Many tests use `block` as a handy integer, and a limit would change the plan that they are about. So unless the
-    /// cluster is [strict](Self::strict), a query that is told to add one is run at the same bound with no check.
+    /// cluster is [strict](Self::strict), a query that is told to add one is run for the figures so far.
     pub async fn answer(&self, sql: &str, ask: Ask) -> Result<Answer, QueryError> {
         let answer = async |ask| self.engine().sql(self.ledger.view(), sql, ask, &user(None), Vec::new()).await;
         match answer(ask).await {
             Err(QueryError::PastWatermark(why)) if !self.is_strict && why.contains("to the WHERE that reads") => {
-                answer(Ask { provisional: true, at: ask.at.or(at(W).at), ..ask }).await
+                answer(Ask { so_far: true, ..ask }).await
             }
             answer => answer,
         }

@@ -145,6 +145,7 @@ export function markWhileEdited(controls, panel, action) {
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */
 export const pinned = (stamp) => ({
   at: stamp.block,
+  so_far: !stamp.final,
   funds_version: `${stamp.funds_version}:${stamp.funds_digest}`,
   tokens_version: `${stamp.tokens_version}:${stamp.tokens_digest}`,
   decoder_version: `${stamp.decoder_version}:${stamp.decoder_digest}`,
@@ -162,7 +163,8 @@ export function bounded(stamp, ...content) {
       : certified
         ? ["certified", "✓ Certified"]
         : ["provisional", readsPresent ? "⚠ Not certified" : "⚠ Provisional"];
-  const reach = block === null ? "No block is certified yet" : `through block ${count(block)}`;
+  const finality = stamp.final ? "and final, " : "so far, ";
+  const reach = block === null ? "No block is certified yet" : `${finality}through block ${count(block)}`;
   const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
   const warning = readsPresent
     ? "The query reads the clock or the open gaps, so it may give other rows when it is run again or exported."

@@ -24,7 +24,8 @@ export function certificateTools(stamp, kind, { path = "certificate", params, bo
     return { buttons: h("span", { class: "muted" }, "Provisional answers have no certificate."), outcome };
   const name = fileName(`${params.fund ?? params.wallet ?? "all-funds"}-${kind}-${stamp.block}.json`);
   // A date always gives the same certified block, and the certificate then states it. A period has its own.
-  const order = { ...params, ...pinned(stamp), at: params.at ?? (params.period ? undefined : stamp.block) };
+  const at = params.at ?? (params.period ? undefined : stamp.block);
+  const order = { ...params, ...pinned(stamp), at, so_far: undefined };
 
   /** @type {{ file: Blob, logSize: number } | undefined} Issued once, so that the page is that of the saved file. */
   let issued;

@@ -10,14 +10,13 @@ const BOUND_BYTES = 8 << 20;
 /** @type {(file: Blob, name: string) => Promise<{ certified: boolean, hash?: string }>} */
 async function boundOf(file, name) {
   if (name.endsWith(".csv")) {
-    const heading = /(certified|provisional) at (?:no block|block \d+ (0x\w+)) \(funds version [^()]*\) \[[^[\]]*\]$/m;
-    // A column's name may look like the bound, but can end a line only within quotation marks.
-    const unquoted = (await file.slice(0, BOUND_BYTES).text()).replace(/"[^"]*"/g, '""');
-    const [, standing, hash] = heading.exec(unquoted) ?? [];
-    return { certified: standing === "certified", hash };
+    // It is the last cell of the first row. A column's name may look like it, and may hold a line break.
+    const [, cell] = /^(?:(?:"[^"]*")*[^",\n]*,)*"?(.*)/.exec(await file.slice(0, BOUND_BYTES).text()) ?? [];
+    const [, hash] = /; bound \d+ (0x\w+)/.exec(cell) ?? / at block \d+ (0x\w+)/.exec(cell) ?? [];
+    return { certified: cell.startsWith("certified at"), hash };
   }
   const end = await file.slice(-BOUND_BYTES).text();
-  const metadata = /{"certified":(true|false),"block":\w+,"block_hash":"?(\w+)/;
+  const metadata = /{"certified":(true|false),[^{}]*"bound_hash":"?(\w+)/;
   const [, certified, hash] = metadata.exec(end.slice(end.lastIndexOf("ledgerproof.bound"))) ?? [];
   return { certified: certified === "true", hash };
 }

@@ -11,7 +11,7 @@ import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
 
-/** @typedef {{ sql: string, at?: string, period?: string, provisional: boolean, tables?: object }} SqlRequest */
+/** @typedef {{ sql: string, at?: string, period?: string, provisional: boolean, so_far: boolean, tables?: object }} SqlRequest */
 
 const EXAMPLE = `select token, count(*) as transfers, sum(amount) as volume
 from transfers
@@ -29,6 +29,8 @@ export function sqlPage(main, params, page) {
   }
   editor.addEventListener("input", keep);
   const [bound, files, schema] = [boundFields(params), sqlFiles(editor), h("div")];
+  const soFar = h("input", { type: "checkbox", checked: params.has("so_far") });
+  soFar.addEventListener("input", () => remember({ so_far: soFar.checked }));
   const result = h("div", {}, empty("Run a query to see its rows here. Ctrl+Enter runs it too."));
   const stop = button("Cancel", () => (cancel(result), fill(result, empty("The query was cancelled."))));
   stop.classList.add("while-loading");
@@ -39,7 +41,8 @@ export function sqlPage(main, params, page) {
     markAsSent();
     load(result, page, async (signal) => {
       const { at, provisional, period } = bound.asked();
-      return work({ sql: editor.value, at, provisional, period, tables: await files.tables() }, signal);
+      const request = { sql: editor.value, at, provisional, period, so_far: soFar.checked };
+      return work({ ...request, tables: await files.tables() }, signal);
     });
   }
 
@@ -52,7 +55,7 @@ export function sqlPage(main, params, page) {
     () => submit(run),
     editor,
     files.element,
-    h("div", { class: "controls" }, ...bound.elements),
+    h("div", { class: "controls" }, ...bound.elements, h("label", { class: "check" }, soFar, "Figures so far")),
     h("div", { class: "toolbar" }, actions, exports),
   );
   const markAsSent = markWhileEdited(query, result, "Run");

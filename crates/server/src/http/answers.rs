@@ -91,6 +91,8 @@ struct SqlRequest {
     #[schema(value_type = Option<Value>)]
     at: Option<serde_json::Value>,
     provisional: Option<bool>,
+    /// Allows any use of a block or a time on a table with no upper limit. Such an answer is not `final`.
+    so_far: Option<bool>,
     /// A closed period. It gives the three versions, and is the default of `at`.
     #[schema(value_type = Option<String>)]
     period: Option<ledger::PeriodName>,
@@ -141,7 +143,8 @@ impl SqlRequest {
         let named = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
         entry.rename(tables.noted_on(named));
         let (mut tables, summaries) = tables.read()?;
-        let ask = Ask { provisional: self.provisional.unwrap_or(false), period, ..caller.ask() };
+        let [provisional, so_far] = [self.provisional, self.so_far].map(Option::unwrap_or_default);
+        let ask = Ask { provisional, so_far, period, ..caller.ask() };
         let [_, end] = ask.edges(&caller.view, [None, at.as_ref().map(api::rows::text).as_deref()])?;
         let (at, written_at) = end.map(|end| (end.at, end.text)).unzip();
         let ask = Ask { at, ..ask }.pinned([self.funds_version, self.tokens_version, self.decoder_version]);
@@ -310,7 +313,7 @@ async fn get_holdings(
                 .await?;
                 return Ok(bounded(stamp, reply));
             }
-            let first = Cursor::first_of_holdings(&as_of, subject);
+            let first = Cursor::first_of_holdings(&as_of, subject).so_far_unless(bound.is_final);
             (bound, if omits_items { first.without_items() } else { first })
         }
     };
@@ -354,7 +357,8 @@ async fn statement(
     if question.is_paged()? {
         let (bound, mut cursor) = question.page(&node, &caller, Start::OfPeriod).await?;
         if question.cursor.is_none() {
-            cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
+            cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block)
+                .so_far_unless(bound.is_final);
         }
         let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
         let page = node.holdings.statement_page(&as_of(&bound), &cursor, limit).await?;

@@ -30,6 +30,9 @@ pub struct Question {
     /// Allows a bound past W, and marks such an answer as not certified.
     #[serde(default)]
     pub provisional: bool,
+    /// Says that `at` only repeats an earlier answer's W, so that this answer is not marked as final either.
+    #[serde(default)]
+    pub so_far: bool,
     /// By default, the newest. Like the next two, it may have its digest after a colon.
     #[param(value_type = Option<String>)]
     pub funds_version: Option<Pin>,
@@ -136,6 +139,7 @@ impl Question {
         let (subject, extent) = (self.any_subject(caller)?, self.extent_of_list(node, caller, start).await?);
         let only = self.asset(caller, extent.bound.tokens_version)?;
         let cursor = Cursor::first(&as_of(&extent.bound), subject, extent.from_block, only);
+        let cursor = cursor.so_far_unless(extent.bound.is_final);
         Ok((extent.bound, cursor))
     }
 
@@ -152,7 +156,9 @@ impl Question {
         let (bound, cursor) = self.page(node, caller, Start::OfHistory).await?;
         let cursor = match (&self.cursor, &self.fund) {
             (Some(_), _) => cursor,
-            (None, Some(fund)) => Cursor::first_by_wallet(&as_of(&bound), fund.clone(), cursor.only),
+            (None, Some(fund)) => {
+                Cursor::first_by_wallet(&as_of(&bound), fund.clone(), cursor.only).so_far_unless(bound.is_final)
+            }
             (None, None) => return Err(ApiError::invalid("name a fund")),
         };
         Ok((bound, cursor))
@@ -191,6 +197,7 @@ impl Question {
         let log = &caller.view.log;
         let ask = Ask {
             provisional: cursor.block >= if self.provisional { log.certified_end() } else { log.watermark_end() },
+            so_far: cursor.so_far,
             funds_version: Some(cursor.funds),
             tokens_version: Some(cursor.tokens),
             decoder_version: Some(cursor.decoder),
@@ -204,7 +211,7 @@ impl Question {
     }
 
     pub fn ask(&self, caller: &Caller, at: Option<At>) -> Ask {
-        let ask = Ask { at, provisional: self.provisional, period: self.period, ..caller.ask() };
+        let ask = Ask { at, provisional: self.provisional, so_far: self.so_far, period: self.period, ..caller.ask() };
         ask.pinned([self.funds_version, self.tokens_version, self.decoder_version])
     }
 }

@@ -3,6 +3,7 @@
 pub mod calls;
 pub mod series;
 
+use crate::watermark::End;
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider, default_table_source::source_as_provider};
@@ -40,9 +41,11 @@ pub enum Kind {
     Index {
         /// Only then do its rows come in one order. Several lists are read at once.
         is_one_list: bool,
-        /// Whether the call says where its rows end, so that later blocks cannot change them.
-        has_own_end: bool,
+        /// Where the call says that its rows end, so that later blocks cannot change them.
+        end: Option<End>,
     },
+    /// One fund's balances, which are made while the query is planned. They are few, and come in one order.
+    Holdings { end: Option<End> },
     /// Its rows are few, and come in one order.
     Registry,
 }

@@ -1,38 +1,41 @@
-//! What a position may be compared with, and which conditions close its table.
+//! The conditions that a block or a time may stand in, and those that close its table.
 
-use super::origins::{Derived, Origin, Position, Value, picked};
-use super::{Scope, Walk, reach::Reach};
+use super::origins::{Axis, Form, Origin, Position, Value, picked};
+use super::{End, Scope, Walk, reach::Reach};
 use crate::QueryError;
 use crate::lower::{exactness::is_comparison, times::text_of};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::unicode::expr_fn::left;
 use datafusion::logical_expr::{Expr, Operator, lit};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a condition says of scans.
 #[derive(Default)]
 pub(super) struct Limits {
     pub required: BTreeSet<usize>,
-    /// The condition holds for none of their rows past the watermark.
-    pub closed: BTreeSet<usize>,
-    /// It leaves out a period of theirs that may not be over.
-    ongoing: BTreeSet<usize>,
-    /// It tests a part of their position that comes round again.
-    cyclic: BTreeSet<usize>,
+    /// The condition holds for none of their rows past the watermark, nor past this end.
+    pub closed: BTreeMap<usize, End>,
+    /// It holds only where the first scan's block is the second's.
+    pub joined: BTreeSet<(usize, usize)>,
 }
 
 impl Limits {
-    fn and(self, other: Self) -> Self {
-        let (closed, both) = (&self.closed | &other.closed, self.or(other));
-        Self { required: &both.required - &closed, closed, ..both }
+    fn and(mut self, other: Self) -> Self {
+        for (scan, end) in other.closed {
+            self.closed.entry(scan).or_insert(end).lower_to(end);
+        }
+        self.joined.extend(other.joined);
+        self.required.extend(other.required);
+        self.required.retain(|scan| !self.closed.contains_key(scan));
+        self
     }
 
     fn or(self, other: Self) -> Self {
+        let in_both = |(scan, end): (usize, End)| Some((scan, end.later(*other.closed.get(&scan)?)));
         Self {
             required: &self.required | &other.required,
-            closed: &self.closed & &other.closed,
-            ongoing: &self.ongoing | &other.ongoing,
-            cyclic: &self.cyclic | &other.cyclic,
+            closed: self.closed.into_iter().filter_map(in_both).collect(),
+            joined: &self.joined & &other.joined,
         }
     }
 }
@@ -76,144 +79,114 @@ impl Walk<'_> {
             Expr::IsTrue(inner) | Expr::IsNotFalse(inner) | Expr::IsFalse(inner) | Expr::IsNotTrue(inner) => {
                 let place = place.negated_if(matches!(expr, Expr::IsFalse(_) | Expr::IsNotTrue(_)));
                 // These can let a row pass whose comparison is unknown.
-                Limits { closed: BTreeSet::new(), ..self.condition(inner, place, scope)? }
+                Limits { required: self.condition(inner, place, scope)?.required, ..Limits::default() }
             }
             Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {
-                let (mut left, right) =
+                let (left, right) =
                     (self.condition(&binary.left, place, scope)?, self.condition(&binary.right, place, scope)?);
-                let joint = place.negated_if(binary.op == Operator::Or);
-                // `year <> 2025 or month <> 12` drops only a part of the year, which may lie ahead.
-                let narrowed = &(&left.ongoing & &right.cyclic) | &(&right.ongoing & &left.cyclic);
-                if joint.is_negated && !narrowed.is_empty() && !self.has_been(expr, place.is_negated, scope) {
-                    left.required.extend(narrowed);
-                }
-                joint.both(left, right)
+                place.negated_if(binary.op == Operator::Or).both(left, right)
             }
             Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
                 let (left, right) = (self.value(&binary.left, scope)?, self.value(&binary.right, scope)?);
-                self.compare(&left, binary.op, &right, place, scope)?
+                self.compare(&left, binary.op, &right, place)?
             }
             Expr::Between(between) => {
                 let (place, operand) = (place.negated_if(between.negated), self.value(&between.expr, scope)?);
                 let (low, high) = (self.value(&between.low, scope)?, self.value(&between.high, scope)?);
-                let from = self.compare(&operand, Operator::GtEq, &low, place, scope)?;
-                place.both(from, self.compare(&operand, Operator::LtEq, &high, place, scope)?)
+                let from = self.compare(&operand, Operator::GtEq, &low, place)?;
+                place.both(from, self.compare(&operand, Operator::LtEq, &high, place)?)
             }
             Expr::InList(test) => {
                 let (operand, items) = (self.value(&test.expr, scope)?, self.list(test.list.iter(), scope)?);
-                self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated), scope)?
+                self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated))?
             }
             Expr::InSubquery(test) => {
                 let operand = self.value(&test.expr, scope)?;
                 let items = picked(self.columns(&test.subquery.subquery, &scope.inputs)?.concat());
                 // `NOT IN` leaves out none of the subquery's rows: it looks the operand up among them, as `IN` does.
-                self.meet(&operand.iter().filter(|it| it.scan().is_none()).cloned().collect(), &items, scope)?;
-                self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated), scope)?
+                self.meet(&operand.iter().filter(|it| it.scan().is_none()).cloned().collect(), &items)?;
+                self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated))?
             }
             // `LIKE '2025-03%'` compares the start of the text.
             Expr::Like(like) if let Some(pattern) = text_of(&like.pattern).filter(|_| !like.case_insensitive) => {
                 let length = pattern.chars().take_while(|it| !matches!(it, '%' | '_' | '\\')).count();
                 let [text, prefix] = [&like.expr, &like.pattern].map(|it| left((**it).clone(), lit(length as i64)));
                 let (text, prefix) = (self.value(&text, scope)?, self.value(&prefix, scope)?);
-                let place = place.negated_if(like.negated);
-                let mut limits = self.compare(&text, Operator::Eq, &prefix, place, scope)?;
-                // The rest of a pattern can single out a later period, as in `NOT LIKE '%2027'`.
-                let drops_less =
-                    place.is_filter && place.is_negated && pattern.chars().skip(length).any(|it| it != '%');
-                if drops_less && text.iter().any(Origin::is_marked) && !self.has_been(expr, !like.negated, scope) {
-                    limits.required.extend(text.iter().filter_map(Origin::scan));
-                }
-                limits
+                self.compare(&text, Operator::Eq, &prefix, place.negated_if(like.negated))?
             }
             _ => return Ok(None),
         }))
     }
 
     /// Judges a test of equality that removes no rows.
-    pub(super) fn meet(&mut self, left: &Value, right: &Value, scope: &Scope) -> Result<()> {
-        self.compare(left, Operator::Eq, right, Place::VALUE, scope).map(|limits| self.note(limits, 0..0))
+    pub(super) fn meet(&mut self, left: &Value, right: &Value) -> Result<()> {
+        self.compare(left, Operator::Eq, right, Place::VALUE).map(|limits| self.note(limits, 0..0))
     }
 
-    /// Judges a column of a union. A calendar in it gives rows to periods, as an outer join would.
-    pub(super) fn union(&mut self, column: Value, scope: &Scope) -> Result<Value> {
-        let (marked, mut others): (Value, Value) = column.iter().cloned().partition(Origin::is_marked);
-        if !marked.is_empty() {
-            others.retain(|other| !self.is_caption(other));
-            self.meet(&marked, &others, scope)?;
+    /// Judges a column of a union. A calendar in it gives rows to periods, and a caption such as `Total` names none.
+    pub(super) fn union(&mut self, column: Value) -> Result<Value> {
+        let has_digit = |text: &str| text.contains(char::is_numeric);
+        let is_caption = |it: &ScalarValue| it.is_null() || it.try_as_str().flatten().is_some_and(|it| !has_digit(it));
+        let (positions, mut others): (Value, Value) = column.iter().cloned().partition(Origin::is_position);
+        if !positions.is_empty() {
+            others.retain(|other| !self.are_all(other, is_caption));
+            self.meet(&positions, &others)?;
         }
         Ok(column)
     }
 
-    pub(super) fn compare(
-        &mut self,
-        left: &Value,
-        operator: Operator,
-        right: &Value,
-        place: Place,
-        scope: &Scope,
-    ) -> Result<Limits> {
+    pub(super) fn compare(&mut self, left: &Value, operator: Operator, right: &Value, place: Place) -> Result<Limits> {
         use Operator::*;
         let operator = if place.is_negated { operator.negate().unwrap_or(operator) } else { operator };
         let excludes = matches!(operator, NotEq | IsDistinctFrom);
-        let cyclic = left.iter().chain(right).filter(|it| it.is_cyclic()).filter_map(Origin::source).collect();
-        let mut limits = Limits { cyclic, ..Limits::default() };
-        if excludes && place.is_filter {
-            for (column, left_out) in [(left, right), (right, left)] {
-                for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
-                    self.count(left_out.len())?;
-                    if left_out.iter().any(|periods| self.has_later_period(origin, periods)) {
-                        limits.required.insert(scan);
-                    } else if left_out.iter().any(|it| it.is_written() && !self.may_stand_in(it, origin)) {
-                        limits.ongoing.extend(self.names_periods(origin).then_some(scan));
-                    }
-                }
-            }
-            return Ok(limits);
-        }
-        let is_label = |origin: &Origin| matches!(origin, Origin::Derived(_, Derived::Label, _));
-        let is_equality = excludes || matches!(operator, Eq | IsNotDistinctFrom);
+        let mut limits = Limits::default();
         for (column, operator, limit) in [(left, operator, right), (right, operator.swap().unwrap_or(operator), left)] {
-            for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
+            for (position, scan) in column.iter().filter_map(|it| it.position().zip(it.scan())) {
                 self.count(limit.len())?;
-                let mut closes = !excludes && !limit.is_empty();
+                let mut ends = Vec::new();
                 for other in limit {
-                    let reach = match (origin, other) {
-                        (Origin::Position(position), Origin::Written { .. }) => {
-                            self.reach(position, operator, other)?
+                    let reach = match (other, position.form) {
+                        (Origin::Written { .. }, Form::Hour) => Reach::Open,
+                        (Origin::Written { .. }, _) if excludes && place.is_filter => {
+                            Reach::open_if(position.is_bare() || self.is_over(position, other))
                         }
-                        (Origin::Position(position), Origin::Position(other))
-                            if !self.lags(position, other) || self.looks_back(position, other, scope) =>
-                        {
-                            Reach::Open
+                        (Origin::Written { .. }, Form::Ordered) => self.reach(position, operator, other)?,
+                        (Origin::Position(other), _) => {
+                            let joins =
+                                operator == Eq && limit.len() == 1 && is_row_block(position) && is_row_block(other);
+                            limits.joined.extend(other.scan.filter(|_| joins).map(|other| (scan, other)));
+                            self.cut.extend(other.scan.filter(|_| !joins).map(|_| scan));
+                            Reach::open_if(self.may_meet(position, other))
                         }
-                        _ if is_equality && is_label(origin) && is_label(other) => Reach::Open,
                         _ => Reach::Unknown,
                     };
                     match reach {
                         Reach::Past => return Err(self.past().into()),
                         Reach::Unknown => limits.required.extend([scan]),
+                        Reach::Ends if !excludes => ends.push(self.end(position, operator, other)?),
                         Reach::Ends | Reach::Open => {}
                     }
-                    closes &= reach == Reach::Ends;
                 }
-                limits.closed.extend(matches!(origin, Origin::Position(it) if closes && it.is_of_row).then_some(scan));
+                if position.is_of_row && ends.len() == limit.len() {
+                    limits.closed.extend(ends.into_iter().reduce(End::later).map(|end| (scan, end)));
+                }
             }
         }
         Ok(limits)
     }
 
-    /// Whether `from` is moved back to find earlier rows, as in `block > max(block) - 100`. If the condition selected
-    /// the rows of `from` too, it could as well be a look ahead from the `other`. From a fund's start, it always is one.
-    fn looks_back(&mut self, from: &Position, other: &Position, scope: &Scope) -> bool {
-        let kept = from.scan.filter(|scan| *scan < scope.beneath.end && !scope.selected.contains(scan));
-        let (is_plain, scans) = (from.axis == other.axis && !other.is_moved, kept.zip(other.scan));
-        if is_plain && !from.is_latest {
-            self.look_backs.extend(scans);
-        }
-        is_plain && (from.is_latest || scans.is_some())
+    /// Two positions may be compared as they stand. So may one with the latest, moved back, as in `block > max(block) - 100`.
+    fn may_meet(&self, one: &Position, other: &Position) -> bool {
+        let is_recent =
+            |latest: &Position, row: &Position| latest.is_latest && latest.scan != row.scan && self.trails(latest, row);
+        one.axis == other.axis && (one.is_bare() && other.is_bare() || is_recent(one, other) || is_recent(other, one))
     }
 
     fn past(&self) -> QueryError {
         QueryError::PastWatermark(format!("the query sets a limit past {}: lower it", self.watermark()))
     }
+}
+
+fn is_row_block(position: &Position) -> bool {
+    position.axis == Axis::Block && position.is_bare() && position.is_of_row
 }

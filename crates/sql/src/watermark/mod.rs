@@ -1,19 +1,25 @@
-//! Refuses a query that may ask about a period which ends past the watermark.
+//! Refuses a query that may ask about a period which ends past the watermark, and says whether its answer is final.
 //!
-//! A table of the chain is *closed* if a plain upper limit within the watermark filters its rows. Later blocks cannot
-//! change a closed table, so anything may be done with it. The block and time of any other table may only be used in
-//! the ways that `uses` and `conditions` list. Every other use *requires* the table to be closed, so what those modules
-//! overlook is refused.
+//! 1. A plain limit past the watermark is always refused.
+//! 2. A table of the chain is *closed* by a plain upper limit within the watermark, or by a closed period. Later blocks
+//!    cannot change it, so anything may be computed from it.
+//! 3. The block and time of an *open* table may be shown, sorted and grouped by (`uses`), and may stand in the
+//!    conditions that the manual lists (`conditions`). Any other use *requires* the table to be closed. The list is
+//!    complete: a form that it lacks is refused, and is not to be added.
+//! 4. A user who asks for the figures so far is free of rule 3.
+//! 5. An answer is final if all its tables are closed, or are balances or movements at a stated bound.
 //!
-//! This module walks up the plan, and gives each column its [`Origin`]s. `forms` sorts the functions, and `reach`
-//! evaluates a position and its limit at the watermark. `left_out` judges the periods that a filter drops.
+//! This module walks up the plan, and gives each column its [`Origin`]s. `forms` sorts the functions, `reach`
+//! evaluates a position and its limit at the watermark, and `ends` finds the block at which an export's rows end.
 
 mod conditions;
+mod ends;
 mod forms;
-mod left_out;
 mod origins;
 mod reach;
 mod uses;
+
+pub use ends::{End, Ends, ends};
 
 use crate::QueryError;
 use crate::bind::names::shown;
@@ -23,9 +29,10 @@ use datafusion::catalog::{cte_worktable::CteWorkTable, default_table_source::sou
 use datafusion::common::{Column, DFSchema, JoinType, Result, utils::quote_identifier};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Distinct, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
-use origins::{Axis, Origin, Position, Value, picked, with_formula};
-use std::{collections::BTreeSet, ops::Range};
+use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
+use origins::{Axis, Origin, Position, Value, changed, picked};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// The most origins that one statement may cost. Each level of nested recursion multiplies them.
 const MAX_ORIGINS: usize = 4_000_000;
@@ -38,24 +45,42 @@ pub struct Horizon {
     pub time: u64,
     /// The chain's clock is known to go back above it, so later blocks may have any time.
     pub time_falls: bool,
+    pub stated: Stated,
 }
 
+/// What the user has said of the answer's bound.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stated {
+    Nothing,
+    /// It fixes balances and movements. It does not say that a period is over, and so closes no table.
+    Bound,
+    Period,
+}
+
+/// Gives whether the answer is final.
+///
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
-pub fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
-    let (scans, required, closed, look_backs, working) = Default::default();
-    let mut walk = Walk { horizon, state, scans, required, closed, look_backs, working, origins: 0 };
-    let results = walk.columns(plan, &[])?;
-    walk.show(&results.concat());
-    walk.verdict()
+pub fn check(plan: &LogicalPlan, horizon: Horizon, so_far: bool, state: &SessionState) -> Result<bool> {
+    let walk = Walk::over(plan, horizon, state, None)?;
+    if horizon.stated == Stated::Period {
+        return Ok(true);
+    } else if !so_far {
+        walk.check_required()?;
+    }
+    let has_bound = horizon.stated == Stated::Bound && !so_far;
+    let is_final = |(nth, scan): (usize, &Scan)| walk.closed.contains_key(&nth) || scan.is_index && has_bound;
+    Ok(walk.scans.iter().enumerate().all(is_final) && (has_bound || walk.calls.iter().all(Option::is_some)))
 }
 
-/// One mention of a table of the chain.
+/// One mention of a table that has blocks.
 struct Scan {
     table: String,
     /// What the query calls it.
     alias: String,
-    /// A function's call has an alias of the planner's, and the query's is the next above it. That has not come yet.
-    is_call: bool,
+    /// It is a call that reads the holdings index.
+    is_index: bool,
+    /// A call has an alias of the planner's, and the query's is the next above it. That has not come yet.
+    awaits_alias: bool,
 }
 
 /// An input of a step, with the origins of each of its columns.
@@ -66,10 +91,6 @@ struct Scope<'a> {
     /// The step's own come first, and then those of the enclosing queries.
     inputs: Vec<Input<'a>>,
     schema: DFSchema,
-    /// The scans beneath the step.
-    beneath: Range<usize>,
-    /// Those of them whose rows a condition here selects. An outer join keeps the others whatever it says.
-    selected: Range<usize>,
 }
 
 impl Scope<'_> {
@@ -85,15 +106,30 @@ struct Walk<'a> {
     scans: Vec<Scan>,
     /// The scans that must be closed.
     required: BTreeSet<usize>,
-    closed: BTreeSet<usize>,
-    /// Each row of the first scan looks back at the second. An end of the second implies a later one of the first.
-    look_backs: BTreeSet<(usize, usize)>,
+    closed: BTreeMap<usize, End>,
+    /// The end that each call for balances or a statement names, if it names one. No condition on its rows fixes those.
+    calls: Vec<Option<End>>,
+    /// The first scan's rows matter only where their block is one of the second's.
+    joined: BTreeSet<(usize, usize)>,
+    /// The scans whose rows may stop at a block that only the data shows.
+    cut: BTreeSet<usize>,
+    /// The earliest end of any limit. It is `None` unless ends are sought, which takes time.
+    first_end: Option<End>,
     /// The columns of each recursive CTE whose step is being walked.
     working: Vec<(String, Vec<Value>)>,
     origins: usize,
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
+    fn over(plan: &LogicalPlan, horizon: Horizon, state: &'a SessionState, first_end: Option<End>) -> Result<Self> {
+        let (scans, required, closed, calls, joined, cut, working, origins) = Default::default();
+        let mut walk =
+            Walk { horizon, state, scans, required, closed, calls, joined, cut, first_end, working, origins };
+        let results = walk.columns(plan, &[])?;
+        walk.show(&results.concat());
+        Ok(walk)
+    }
+
     /// Judges the expressions of `plan`, and gives the origins of its columns.
     fn columns(&mut self, plan: &LogicalPlan, outer: &[Input]) -> Result<Vec<Value>> {
         match plan {
@@ -105,33 +141,33 @@ impl Walk<'_> {
         let (steps, first) = (plan.inputs(), self.scans.len());
         let inputs = steps.iter().map(|step| self.columns(step, outer)).collect::<Result<Vec<_>>>()?;
         let own = steps.iter().zip(&inputs).map(|(step, columns)| (step.schema().as_ref(), &columns[..]));
-        let scope = &Scope {
-            inputs: own.chain(outer.iter().copied()).collect(),
-            schema: merge_schema(&steps),
-            beneath: first..self.scans.len(),
-            selected: first..self.scans.len(),
-        };
-        let width = plan.schema().fields().len();
+        let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema: merge_schema(&steps) };
+        let (width, beneath) = (plan.schema().fields().len(), first..self.scans.len());
         // Where one row bears on another, a limit further up no longer keeps later blocks out of the answer.
         let mixed = |columns: Vec<Value>| columns.into_iter().map(picked).collect();
         Ok(match plan {
             LogicalPlan::Filter(filter) => {
-                let limits = self.condition(&filter.predicate, Place::FILTER, scope)?;
-                self.note(limits, scope.selected.clone());
+                self.condition(&filter.predicate, Place::FILTER, scope).map(|limits| self.note(limits, beneath))?;
                 inputs.concat()
             }
             LogicalPlan::Projection(step) => self.values(&step.expr, scope)?,
-            LogicalPlan::Window(step) => mixed([inputs.concat(), self.values(&step.window_expr, scope)?].concat()),
+            LogicalPlan::Window(step) => {
+                self.cut.extend(beneath);
+                mixed([inputs.concat(), self.values(&step.window_expr, scope)?].concat())
+            }
             LogicalPlan::Limit(_) => mixed(inputs.concat()),
             LogicalPlan::Aggregate(step) => {
-                let mut keys = self.values(grouping_set_to_exprlist(&step.group_expr)?, scope)?;
-                self.show(&keys.concat());
+                let mut columns = self.keys(grouping_set_to_exprlist(&step.group_expr)?, scope)?;
                 // Grouping sets have one more column, which says which set a row is of.
-                keys.resize(width - step.aggr_expr.len(), vec![Origin::Other]);
-                [keys, self.values(&step.aggr_expr, scope)?].concat()
+                columns.resize(width - step.aggr_expr.len(), vec![Origin::Other]);
+                for total in &step.aggr_expr {
+                    let is_latest = step.group_expr.is_empty() && is_max(total);
+                    columns.push(changed(self.value(total, scope)?, |position| position.is_latest = is_latest));
+                }
+                columns
             }
             LogicalPlan::Distinct(Distinct::On(step)) => {
-                self.values(&plan.expressions(), scope).map(|keys| self.show(&keys.concat()))?;
+                self.keys(&plan.expressions(), scope)?;
                 mixed(self.values(&step.select_expr, scope)?)
             }
             LogicalPlan::Distinct(Distinct::All(_)) => {
@@ -142,7 +178,7 @@ impl Walk<'_> {
                 .map(|nth| self.list(step.values.iter().map(|row| &row[nth]), scope))
                 .collect::<Result<_>>()?,
             LogicalPlan::Union(_) => (0..width)
-                .map(|nth| self.union(inputs.iter().flat_map(|columns| columns[nth].clone()).collect(), scope))
+                .map(|nth| self.union(inputs.iter().flat_map(|columns| columns[nth].clone()).collect()))
                 .collect::<Result<_>>()?,
             LogicalPlan::Unnest(step) => {
                 let is_list = |source| step.list_type_columns.iter().any(|&(list, _)| list == source);
@@ -154,19 +190,19 @@ impl Walk<'_> {
             }
             LogicalPlan::SubqueryAlias(step) => {
                 if let Some(scan) = self.scans.get_mut(first)
-                    && (scan.is_call || matches!(*step.input, LogicalPlan::TableScan(_)))
+                    && (scan.awaits_alias || matches!(*step.input, LogicalPlan::TableScan(_)))
                 {
                     scan.alias = shown(step.alias.table()).into();
-                    scan.is_call &= matches!(*step.input, LogicalPlan::TableScan(_));
+                    scan.awaits_alias &= matches!(*step.input, LogicalPlan::TableScan(_));
                 }
                 inputs.concat()
             }
             LogicalPlan::Sort(_) | LogicalPlan::Subquery(_) => {
-                self.values(&plan.expressions(), scope)?;
+                self.keys(&plan.expressions(), scope)?;
                 inputs.concat()
             }
             _ => {
-                self.required.extend(scope.beneath.clone());
+                self.required.extend(beneath);
                 vec![vec![Origin::Other]; width]
             }
         })
@@ -182,16 +218,22 @@ impl Walk<'_> {
         {
             return Ok(columns.clone());
         }
-        // `statement` has no block to limit.
         let kind = Kind::of(scan);
-        let is_call = matches!(kind, Some(Kind::Index { .. })) && fields.find("block").is_some();
-        let of_chain = (kind == Some(Kind::Chain) || is_call).then_some(self.scans.len());
-        self.scans.extend(of_chain.map(|_| Scan { table: table.into(), alias: table.into(), is_call }));
-        self.closed.extend(of_chain.filter(|_| matches!(kind, Some(Kind::Index { has_own_end: true, .. }))));
+        let call = if let Some(Kind::Index { end, .. } | Kind::Holdings { end }) = kind { Some(end) } else { None };
+        self.calls.extend(call.filter(|_| table != "movements"));
+        // `statement` has no block to limit.
+        let is_index = call.is_some() && fields.find("block").is_some();
+        let of_chain = (kind == Some(Kind::Chain) || is_index).then_some(self.scans.len());
+        self.scans.extend(of_chain.map(|_| Scan {
+            table: table.into(),
+            alias: table.into(),
+            is_index,
+            awaits_alias: is_index,
+        }));
+        self.closed.extend(of_chain.zip(call.flatten()));
         let column = |name: &str, is_time| match (of_chain, table, name) {
             (Some(_), _, "block") => Position::of(of_chain, Axis::Block),
             (Some(_), ..) if is_time => Position::of(of_chain, Axis::Time),
-            (Some(_), _, "tx_index" | "event_index") => Origin::Cyclic(None),
             (None, "funds", "from_block" | "to_block") | (None, "gaps", "block" | "last_block") => {
                 Position::of(None, Axis::Block)
             }
@@ -207,26 +249,20 @@ impl Walk<'_> {
         let beside = [&[(join.left.schema().as_ref(), &left[..])], outer].concat();
         let (middle, right) = (self.scans.len(), self.columns(&join.right, &beside)?);
         let within = [&[(join.right.schema().as_ref(), &right[..])], &beside[..]].concat();
-        let beneath = first..self.scans.len();
-        let selected = match join.join_type {
-            Inner | LeftSemi | RightSemi | Full => beneath.clone(),
-            Left | LeftAnti | LeftMark => middle..beneath.end,
+        // The scans whose rows the condition removes. An outer join keeps the others whatever it says.
+        let filtered = match join.join_type {
+            Inner | LeftSemi | RightSemi => first..self.scans.len(),
+            Left | LeftAnti | LeftMark => middle..self.scans.len(),
             Right | RightAnti | RightMark => first..middle,
+            Full => 0..0,
         };
-        // A full join drops no row.
-        let filtered = if join.join_type == Full { 0..0 } else { selected.clone() };
         let schema = merge_schema(&[&join.left, &join.right]);
         // The sides of a set operation may have the same names.
-        let [of_left, of_both] = [beside, within].map(|inputs| Scope {
-            inputs,
-            schema: schema.clone(),
-            beneath: beneath.clone(),
-            selected: selected.clone(),
-        });
+        let [of_left, of_both] = [beside, within].map(|inputs| Scope { inputs, schema: schema.clone() });
         for (left, right) in &join.on {
             let (left, right) = (self.value(left, &of_left)?, self.value(right, &of_both)?);
-            let limits = self.compare(&left, Operator::Eq, &right, Place::FILTER, &of_both)?;
-            self.note(limits, filtered.clone());
+            self.compare(&left, Operator::Eq, &right, Place::FILTER)
+                .map(|limits| self.note(limits, filtered.clone()))?;
         }
         if let Some(filter) = &join.filter {
             self.condition(filter, Place::FILTER, &of_both).map(|limits| self.note(limits, filtered))?;
@@ -243,16 +279,16 @@ impl Walk<'_> {
     /// Walks the step until it adds no origin. What it computes from its own results may go on without end.
     fn recursion(&mut self, query: &RecursiveQuery, outer: &[Input]) -> Result<Vec<Value>> {
         let first = self.columns(&query.static_term, outer)?;
-        let mut columns: Vec<_> = first.into_iter().map(|column| picked(with_formula(column, None))).collect();
+        let mut columns: Vec<_> = first.into_iter().map(picked).collect();
         let (of_step, mut is_repeat) = (self.scans.len(), false);
         loop {
             self.scans.truncate(of_step);
-            self.closed.retain(|&scan| scan < of_step);
+            self.closed.retain(|&scan, _| scan < of_step);
             self.working.push((query.name.clone(), columns.clone()));
             let step = self.columns(&query.recursive_term, outer)?;
             let before = self.working.pop().map(|(_, columns)| columns);
             for (known, found) in columns.iter_mut().zip(step) {
-                let mut new = picked(with_formula(found, None));
+                let mut new = picked(found);
                 new.retain(|origin| !known.contains(origin));
                 if is_repeat && !new.is_empty() {
                     new = self.unlisted(&new);
@@ -279,19 +315,17 @@ impl Walk<'_> {
     /// Records what a condition says. It closes only the scans whose rows it removes.
     fn note(&mut self, limits: Limits, filtered: Range<usize>) {
         self.required.extend(limits.required);
-        self.closed.extend(limits.closed.into_iter().filter(|scan| filtered.contains(scan)));
+        for (scan, end) in limits.closed.into_iter().filter(|(scan, _)| filtered.contains(scan)) {
+            self.closed.entry(scan).or_insert(end).lower_to(end);
+        }
+        self.joined.extend(limits.joined.into_iter().filter(|(scan, _)| filtered.contains(scan)));
     }
 
     /// A refusal names every condition that is missing, so that the query is answered once they are added.
-    fn verdict(mut self) -> Result<()> {
-        let mut ending: BTreeSet<_> = self.required.union(&self.closed).copied().collect();
-        while let Some(&(later, earlier)) = self.look_backs.iter().find(|(_, earlier)| ending.contains(earlier)) {
-            self.look_backs.remove(&(later, earlier));
-            self.required.insert(later);
-            ending.insert(later);
-        }
+    fn check_required(&self) -> Result<()> {
         let mut missing = Vec::new();
-        for Scan { table, alias, .. } in self.required.difference(&self.closed).map(|&scan| &self.scans[scan]) {
+        let open = self.required.iter().filter(|scan| !self.closed.contains_key(scan));
+        for Scan { table, alias, .. } in open.map(|&scan| &self.scans[scan]) {
             let (alias, block) = (quote_identifier(alias), self.horizon.block);
             let condition = format!("`{alias}.block <= {block}` to the WHERE that reads {table}");
             missing.extend((!missing.contains(&condition)).then_some(condition));
@@ -300,8 +334,9 @@ impl Walk<'_> {
             return Ok(());
         }
         Err(QueryError::PastWatermark(format!(
-            "the query computes with a block or a time, and so may ask about a period that ends past {}. If its period \
-             is over, add {} (or to the ON of its left join)",
+            "the query filters or computes with a block or a time, and so may ask about a period that ends past {}. If \
+             its period is over, add {} (or to the ON of its left join). For the figures so far, use --so-far, so_far \
+             over HTTP, or SET ledgerproof.so_far = on",
             self.watermark(),
             missing.join(", and "),
         ))
@@ -311,5 +346,12 @@ impl Walk<'_> {
     fn watermark(&self) -> String {
         let Horizon { block, time, .. } = self.horizon;
         format!("the watermark, block {block} at {}", crate::exact::time::timestamp(time).unwrap_or_default())
+    }
+}
+
+fn is_max(total: &Expr) -> bool {
+    match total {
+        Expr::Alias(alias) => is_max(&alias.expr),
+        _ => matches!(total, Expr::AggregateFunction(call) if call.func.name() == "max"),
     }
 }

@@ -1,22 +1,19 @@
 //! Evaluates positions at the watermark and after it, by the code that would evaluate them for rows.
 
-use super::origins::{Axis, OPERAND, Origin, Position, Steps};
-use super::{Walk, forms};
-use crate::exact::{NUMERIC, function::Exact};
+use super::Walk;
+use super::origins::{Axis, Form, OPERAND, Origin, Position, Steps};
 use datafusion::arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, tree_node::TreeNode};
-use datafusion::logical_expr::{Expr, Operator, Volatility, lit, simplify::SimplifyContext};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, lit, simplify::SimplifyContext};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use std::{cmp::Ordering, iter::successors, rc::Rc, slice, sync::Arc};
+use std::{cmp::Ordering, collections::HashSet, iter::successors, sync::Arc};
 
-const YEAR_MS: i64 = 366 * 86_400_000;
+const DAY_MS: i64 = 86_400_000;
+/// A period's name is sought at so many midnights before the watermark.
+const NAMED_DAYS: i64 = 8000;
 /// Far enough to show which way a form goes, and near enough for a cast to 32 bits.
 const FAR_BLOCKS: i64 = 1 << 29;
-const FAR_MS: i64 = 2 * YEAR_MS;
-/// A default means "no end" from this block on, or from so long after the watermark.
-const ENDLESS_BLOCK: i64 = 999_999_999;
-const ENDLESS_MS: i64 = 20 * YEAR_MS;
+const FAR_MS: i64 = 2 * 366 * DAY_MS;
 const QUARTER_HOUR_MS: i64 = 900_000;
 /// A form of a time can step back, on a quarter hour: when summer time ends, or when a month is added to the 29th and
 /// then to the 31st. It has caught up after this many.
@@ -32,6 +29,12 @@ pub(super) enum Reach {
     /// It cannot be evaluated, or it ends with the period that the watermark is in.
     Unknown,
     Past,
+}
+
+impl Reach {
+    pub fn open_if(is_listed: bool) -> Self {
+        if is_listed { Self::Open } else { Self::Unknown }
+    }
 }
 
 /// What a position is around the watermark.
@@ -51,9 +54,14 @@ impl Probe {
 
 impl Walk<'_> {
     pub(super) fn reach(&self, position: &Position, operator: Operator, limit: &Origin) -> Result<Reach> {
+        self.reach_at(self.last(position.axis), position, operator, limit)
+    }
+
+    /// The same if the watermark were at `last`.
+    pub(super) fn reach_at(&self, last: i64, position: &Position, operator: Operator, limit: &Origin) -> Result<Reach> {
         use Operator::*;
         let ends = self.constants(limit)?.and_then(|values| ends(&values));
-        let Some((ends, probe)) = ends.zip(self.probe(position)) else { return Ok(Reach::Unknown) };
+        let Some((ends, probe)) = ends.zip(self.probe(position, last)) else { return Ok(Reach::Unknown) };
         let operator = if probe.falls { operator.swap().unwrap_or(operator) } else { operator };
         let mut reach = if matches!(operator, Gt | GtEq) { Reach::Open } else { Reach::Ends };
         for end in &ends {
@@ -72,91 +80,33 @@ impl Walk<'_> {
         Ok(reach)
     }
 
-    /// Whether `position` may fall short, even one block after the watermark, of what the `other` is at it.
-    pub(super) fn lags(&self, position: &Position, other: &Position) -> bool {
-        let keeps_up = || {
-            let (own, other) = self.probe(position).zip(self.probe(other))?;
-            Some(own.falls == other.falls && own.order(&own.next, &other.last)?.is_ge())
-        };
-        position.axis != other.axis || position.steps != other.steps && keeps_up() != Some(true)
+    /// Whether `position` moves with each block, and is no further at the watermark than the `other`.
+    pub(super) fn trails(&self, position: &Position, other: &Position) -> bool {
+        let [own, other] = [position, other].map(|it| self.probe(it, self.last(it.axis)).filter(|probe| !probe.falls));
+        own.zip(other).is_some_and(|(own, other)| own.last != own.next && own.last <= other.last)
     }
 
-    /// Whether `position` may reach zero past the watermark. The distance from the present is not certified anyway.
-    pub(super) fn counts_down(&self, position: &Position) -> bool {
-        let zero = self.probe(position).and_then(|probe| match probe.last.data_type() {
-            NUMERIC => Some(Exact::Cast(NUMERIC).call(vec![lit(0i64)])),
-            other => ScalarValue::new_zero(&other).ok().map(lit),
-        });
-        let is_over = zero.is_some_and(|zero| self.is_over(position, &Origin::written([zero])));
-        !is_over && !position.steps.last().is_some_and(|step| reads_clock(step))
+    /// Whether each of these written values of `position` is a period that is over.
+    pub(super) fn is_over(&self, position: &Position, periods: &Origin) -> bool {
+        if position.form != Form::Period {
+            return matches!(self.reach(position, Operator::Eq, periods), Ok(Reach::Ends));
+        } else if position.axis != Axis::Time || self.horizon.time_falls {
+            return false;
+        }
+        // Names have no order, so each is looked for.
+        let last = self.last(Axis::Time);
+        let times = (0..NAMED_DAYS).map(|nth| (last / DAY_MS - nth) * DAY_MS).chain([last + 1]).collect();
+        let mut names = self.apply(&position.steps, points(Axis::Time, times)).unwrap_or_default();
+        let (ongoing, names) = (names.pop(), HashSet::<_>::from_iter(names));
+        self.are_all(periods, |name| names.contains(name) && Some(name) != ongoing.as_ref())
     }
 
-    /// Whether `origin` is a count that the `remainder` has cut by the watermark. Until then, a limit on one limits the other.
-    pub(super) fn has_come_round(&self, origin: &Origin, remainder: &Rc<Expr>) -> bool {
-        let Origin::Position(position) = origin else { return false };
-        let last = |steps: &Steps| self.apply(steps, points(position.axis, vec![self.last(position.axis)]));
-        forms::is_count(position)
-            && last(&position.steps) != last(&[&position.steps[..], slice::from_ref(remainder)].concat())
-    }
-
-    fn is_over(&self, position: &Position, constants: &Origin) -> bool {
-        matches!(self.reach(position, Operator::Eq, constants), Ok(Reach::Ends))
-    }
-
-    /// Whether one of these written values of `position` may begin later than just after the watermark.
-    pub(super) fn begins_later(&self, position: &Position, periods: &Origin) -> bool {
-        // One of the two is the upper limit, whichever way the form goes.
-        let is_past = |operator| matches!(self.reach(position, operator, periods), Ok(Reach::Past));
-        // A period as long as a decade may not change within the probe, and so any other may lie ahead.
-        is_past(Operator::Lt) && is_past(Operator::Gt) || self.probe(position).is_none()
-    }
-
-    /// Whether `default` is written, and is within the watermark or means "no end".
-    pub(super) fn may_stand_in(&self, default: &Origin, origin: &Origin) -> bool {
-        let Origin::Written { items, .. } = default else { return false };
-        let Origin::Position(position) = origin else { return self.is_small(default) };
-        let is_endless = || {
-            let (block, time) = (self.horizon.block as i64, self.horizon.time as i64);
-            let at = if position.axis == Axis::Block { ENDLESS_BLOCK.max(2 * block) } else { time + ENDLESS_MS };
-            let endless = self.apply(&position.steps, points(position.axis, vec![at]))?.pop()?;
-            let (probe, values) = (self.probe(position)?, self.constants(default).ok()??);
-            Some(values.iter().all(|value| probe.order(value, &endless).is_some_and(Ordering::is_ge)))
-        };
-        self.is_caption(default)
-            || items.iter().all(reads_clock)
-            || self.is_over(position, default)
-            || is_endless() == Some(true)
-    }
-
-    /// Whether `origin` is shown to come earlier in this order the later it is on the chain.
-    pub(super) fn is_newest_first(&self, origin: &Origin, is_ascending: bool) -> bool {
-        matches!(origin, Origin::Position(it) if self.probe(it).is_some_and(|probe| probe.falls == is_ascending))
-    }
-
-    /// NULL, or text with no digit such as `Total`, names no block and no period that ends.
-    pub(super) fn is_caption(&self, origin: &Origin) -> bool {
-        self.are_all(origin, is_caption)
-    }
-
-    /// Nor does an interval, or a number that only adjusts a count, as in `next - block - 1`.
-    pub(super) fn is_small(&self, origin: &Origin) -> bool {
-        self.are_all(origin, |value| match value.data_type() {
-            _ if is_caption(value) => true,
-            DataType::Interval(_) | DataType::Duration(_) => true,
-            number if number.is_numeric() || number == NUMERIC => {
-                let float = self.fold(&Exact::Cast(DataType::Float64).call(vec![lit(value.clone())]));
-                matches!(float, Ok(ScalarValue::Float64(Some(float))) if float.abs() <= 1.0)
-            }
-            _ => false,
-        })
-    }
-
-    fn are_all(&self, origin: &Origin, is: impl Fn(&ScalarValue) -> bool) -> bool {
+    pub(super) fn are_all(&self, origin: &Origin, is: impl Fn(&ScalarValue) -> bool) -> bool {
         matches!(self.constants(origin), Ok(Some(values)) if values.iter().all(is))
     }
 
     /// The values of `origin`, if it is written and its steps can be evaluated.
-    pub(super) fn constants(&self, origin: &Origin) -> Result<Option<Vec<ScalarValue>>> {
+    fn constants(&self, origin: &Origin) -> Result<Option<Vec<ScalarValue>>> {
         let Origin::Written { items, steps, .. } = origin else { return Ok(None) };
         let items = items.iter().map(|item| self.fold(item)).collect::<Result<Vec<_>>>()?;
         if steps.is_empty() {
@@ -181,16 +131,16 @@ impl Walk<'_> {
         (if axis == Axis::Block { self.horizon.block } else { self.horizon.time }) as i64
     }
 
-    fn probe(&self, Position { axis, steps, .. }: &Position) -> Option<Probe> {
-        let (block, time) = (self.horizon.block as i64, self.horizon.time as i64);
+    fn probe(&self, Position { axis, steps, form, .. }: &Position, last: i64) -> Option<Probe> {
         let at = match axis {
+            _ if *form != Form::Ordered => return None,
             Axis::Block => {
                 // A narrow cast fails for a far block, as it would for a row.
-                let mut far = successors(Some(FAR_BLOCKS), |far| (*far > 2).then_some(far / 4)).map(|far| block + far);
-                vec![block, block + 1, far.find(|&far| self.apply(steps, points(*axis, vec![far])).is_some())?]
+                let mut far = successors(Some(FAR_BLOCKS), |far| (*far > 2).then_some(far / 4)).map(|far| last + far);
+                vec![last, last + 1, far.find(|&far| self.apply(steps, points(*axis, vec![far])).is_some())?]
             }
             Axis::Time => {
-                let time = if self.horizon.time_falls { 0 } else { time };
+                let time = if self.horizon.time_falls { 0 } else { last };
                 let turns = if steps.is_empty() { 0 } else { QUARTER_HOURS };
                 let turns = (1..=turns).map(|nth| (time / QUARTER_HOUR_MS + nth) * QUARTER_HOUR_MS);
                 [time, time + 1].into_iter().chain(turns).chain([time + FAR_MS]).collect()
@@ -203,7 +153,7 @@ impl Walk<'_> {
         Some(Probe { last: last.clone(), next: ends(later)?.swap_remove(usize::from(falls)), falls })
     }
 
-    pub(super) fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
+    fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
         scalars(&steps.iter().try_fold(operands, |operands, step| self.evaluate(step, operands)).ok()?)
     }
 
@@ -231,7 +181,7 @@ impl Walk<'_> {
 }
 
 /// Blocks, or times in milliseconds, as their column has them.
-pub(super) fn points(axis: Axis, at: Vec<i64>) -> ArrayRef {
+fn points(axis: Axis, at: Vec<i64>) -> ArrayRef {
     match axis {
         Axis::Block => Arc::new(Int64Array::from(at)),
         Axis::Time => {
@@ -258,15 +208,4 @@ fn ends(values: &[ScalarValue]) -> Option<Vec<ScalarValue>> {
         }
     }
     Some(ends.map(Clone::clone).into())
-}
-
-pub(super) fn is_caption(value: &ScalarValue) -> bool {
-    value.is_null() || value.try_as_str().flatten().is_some_and(|text| !text.contains(char::is_numeric))
-}
-
-pub(super) fn reads_clock(value: &Expr) -> bool {
-    let is_clock = |part: &Expr| {
-        Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
-    };
-    value.exists(is_clock).unwrap_or(false)
 }

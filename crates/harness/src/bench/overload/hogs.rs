@@ -64,14 +64,14 @@ impl Hog {
     ) -> Result<Held> {
         let (node, mut held) = (&cluster.manifest.nodes[0], Held::default());
         let post = |sql: &str, format: &str| {
-            let body = json!({"sql": sql, "format": format}).to_string();
+            let body = json!({"sql": sql, "format": format, "so_far": true}).to_string();
             let head = format!("POST /v1/sql HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}");
             vec![(&node.http, format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).into_bytes())]
         };
         let (count, openings) = match self {
             Self::UnreadExports => (8, post(MANY_ROWS, "csv")),
             Self::IdleCursors => {
-                let declare = format!("begin; declare c cursor for {MANY_ROWS}; fetch 1 from c");
+                let declare = format!("set so_far = on; begin; declare c cursor for {MANY_ROWS}; fetch 1 from c");
                 (8, vec![(&node.pg, postgres_session("hog", token, &declare))])
             }
             Self::SlowScans => (8, post(SLOW_SCAN, "json")),

@@ -20,7 +20,7 @@ async fn every_disk_is_replaced_as_soon_as_the_last_node_is_ready_and_nothing_is
     let world = World::certified(SMALL_CHAIN).await?;
     let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
     await_ready(cluster).await?;
-    let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279"]);
+    let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279", "--so-far"]);
     let before = events().await?["rows"].take();
     cli(admin, &["users", "add", "auditor"]).await?;
     // Only the stores have the blocks from here on.

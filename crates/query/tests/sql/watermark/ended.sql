@@ -12,7 +12,7 @@ select count(*) from blocks where date_trunc('quarter', time) = '2025-07-01'
 select count(*) from blocks where extract(year from time) = 2024
 select count(*) from blocks where extract(year from time) = 2024 and extract(month from time) = 12
 select count(*) from blocks where extract(year from time + interval '9 months') = 2025
-select count(*) from blocks where case when extract(month from time) >= 4 then extract(year from time) + 1 else extract(year from time) end = 2024
+select count(*) from blocks where case when extract(month from time) >= 4 then extract(year from time) + 1 else extract(year from time) end = 2024 {|and time < '2024-04-01'}
 select count(*) from blocks where to_char(time, 'YYYY-MM') = '2025-11'
 select count(*) from blocks where to_char(time, 'YYYY-MM-DD') between '2025-12-23' and '2025-12-25'
 select count(*) from blocks where to_char(time, 'YYYYMMDD')::int <= 20251225
@@ -57,13 +57,13 @@ select count(*) from (select block from transfers union all select block from ap
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2025-12-26') select d, count(block) from m left join blocks on time::date = d {|and time < '2025-12-27'} group by 1 order by 1
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2025-12-26'), t as (select time::date as d, count(*) as n from blocks {|where time < '2025-12-27'} group by 1) select d, n from m left join t using (d) order by 1
 select d, sum(n) from (select time::date as d, 1 as n from blocks where time < '2025-12-27' union all select d::date, 0 from generate_series(date '2025-12-01', date {'2025-12-30'|'2025-12-26'}, interval '1 day') t(d)) u group by d order by d
-select * from (select block, row_number() over (order by block) as n from blocks {|where block <= 511}) t where n = 300
-select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour' {|and t.block <= 511}
+select * from (select block, row_number() over (order by block) as n from blocks where block <= 511) t where n = 300
+select count(*) from approvals a join transfers t on t.sender = a.owner and t.block_time between a.block_time and a.block_time + interval '1 hour' {|and a.block <= 511 and t.block <= 511}
 select count(*) from transfers join funds on wallet = recipient and block < from_block + 100 {|and block <= 511}
 select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute' {|and a.block <= 511 and b.block <= 511}
 select count(*) from blocks where block <= coalesce(400, block) and time < coalesce(timestamptz '2025-12-25', time)
 with p(last) as (select 400) select count(*) from blocks, p where block <= coalesce(last, 999999999) {|and block <= last}
-with p(last) as (select 400) select count(*) from blocks, p where block <= case when last is null then block else last end
+with p(last) as (select 400) select count(*) from blocks, p where block <= case when last is null then block else last end {|and block <= last}
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 600) {|and block <= 511}
 select count(substring(time::text from '^2025-12-24')) from blocks {|where time < '2025-12-25'}
 select count(*) from blocks a join blocks b on a.block = b.block - 100 and a.block <= 411 {|and b.block <= 511}

@@ -2,9 +2,10 @@
 
 use super::remedy;
 use crate::fixture::*;
+use datafusion::arrow::datatypes::DataType;
 use futures::stream::{self, BoxStream};
-use query::{Ask, Bound, HoldingsSource, List, Listed, Owner, QueryError};
-use std::sync::Arc;
+use query::{Ask, Bound, Cells, HoldingsSource, List, Listed, Owner, QueryError};
+use std::{iter::empty, sync::Arc};
 
 struct NoRows;
 
@@ -13,10 +14,15 @@ impl HoldingsSource for NoRows {
         &self,
         _: Bound,
         _: Owner,
-        _: List,
+        list: List,
         _: admission::Account,
     ) -> BoxStream<'static, Result<Listed, QueryError>> {
-        Box::pin(stream::empty())
+        let cells = |(_, of)| match of {
+            DataType::Boolean => Cells::flags(empty()),
+            _ => Cells::texts(empty::<Option<&str>>()),
+        };
+        let columns = list.fields().into_iter().map(cells).collect();
+        Box::pin(stream::iter([Ok(Listed { columns, wallet_events: [0, 0] })]))
     }
 }
 
@@ -42,4 +48,31 @@ async fn a_call_is_closed_by_its_own_end_or_by_the_condition_that_its_refusal_na
         let message = refusal(&sql).await.expect(&sql).to_string();
         assert_eq!(refusal(&remedy::followed(&sql, &message).expect(&message)).await, None, "{message}");
     }
+}
+
+#[tokio::test]
+async fn balances_and_movements_are_final_at_a_stated_end() {
+    let cluster = Cluster::empty(None, |config| config.holdings = Some(Arc::new(NoRows))).await.filled().await;
+    let cases = [
+        ("movements('alpha')", false),
+        ("movements('alpha', 10)", false),
+        ("movements('alpha', 10, 400)", true),
+        ("movements('alpha') where block <= 400", true),
+        ("statement('alpha', 10)", false),
+        ("statement('alpha', 10, '2025-12-25Z')", true),
+        ("fund_balances('alpha', 10, 400)", true),
+        ("fund_balances('alpha', 10, null)", false),
+        // It has rows only until W moves.
+        ("fund_balances('alpha') where block <= 511", false),
+        ("holdings('alpha')", false),
+    ];
+    for (call, is_final) in cases {
+        let sql = format!("select count(*) from {call}");
+        for (ask, wanted) in [(Ask::default(), is_final), (at(450), true), (Ask { so_far: true, ..at(450) }, is_final)]
+        {
+            assert_eq!(cluster.ask(&sql, ask).await.unwrap()["final"], wanted, "{sql} with {ask:?}");
+        }
+    }
+    let sql = "select * from movements('alpha', 10, 400)";
+    assert_eq!(crate::exports::ends_of(&cluster, sql, Ask::default()).await, (400, Some(400)));
 }

@@ -1,6 +1,7 @@
 //! A period that ends past W is refused, and a query that is refused for its arithmetic is told what to add.
 
 mod arithmetic;
+mod finality;
 mod functions;
 mod remedy;
 mod stable;
@@ -105,7 +106,7 @@ async fn the_manuals_conditions_are_answered_and_refused_as_it_says() {
             Some(outcome) if outcome.starts_with("Refused") => Verdict::Refused,
             _ => continue,
         };
-        let parts = line.split('`').skip(1).step_by(2);
+        let parts = line.split('|').nth(2).unwrap().split('`').skip(1).step_by(2);
         let query = |part: &str| match part.starts_with("where") {
             true => format!("select count(*) from transfers {part}"),
             false => format!("select {part} from transfers"),
@@ -114,6 +115,20 @@ async fn the_manuals_conditions_are_answered_and_refused_as_it_says() {
     }
     assert!(cases.len() > 15, "the manual's table is not found");
     assert_verdicts(cases).await;
+}
+
+#[tokio::test]
+async fn so_far_lifts_every_refusal_but_that_of_a_plain_limit_past_the_watermark() {
+    let (cluster, mut wrong) = (Cluster::strict().await, Vec::new());
+    for sql in queries(include_str!("past.sql")).chain(queries(include_str!("unlisted.sql"))) {
+        let refusal = cluster.ask(sql, Ask::default()).await.err().map(|error| error.to_string()).unwrap_or_default();
+        let is_right = match cluster.ask(sql, so_far()).await {
+            Ok(answer) => refusal.contains("use --so-far") && answer["final"] == false,
+            Err(error) => refusal.contains("sets a limit past") && error.to_string() == refusal,
+        };
+        wrong.extend((!is_right).then_some(sql));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[tokio::test]
@@ -146,25 +161,23 @@ async fn a_named_bound_does_not_close_a_table() {
     }
 }
 
-/// Each has the form of a usual query: a page, a count, and "the rows that have an earlier one within 3,000 blocks".
 #[tokio::test]
-async fn known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is_answered() {
-    let queries = [
-        "select sum(committed_events) from (select * from blocks order by block limit 600) b",
-        "select 600 - count(*) from blocks",
-        "select count(*) from transfers t where exists (select 1 from (select min(block) as first from blocks) b where t.block - 3000 <= first)",
-    ];
-    assert_verdicts(queries.map(|sql| (sql, Verdict::Answered))).await;
-}
-
-/// The first has the form of `step / 60 <> 1`, and the second that of `day <> lag(day) + 1`. Both of those find gaps.
-#[tokio::test]
-async fn known_issue_a_later_period_that_is_counted_from_data_can_be_left_out() {
+async fn a_month_without_its_year_and_a_period_that_is_counted_from_data_are_refused() {
     let tests = [
+        "time >= '2025-12-01' and extract(month from time) = 3",
+        "time >= '2025-12-01' and extract(quarter from time) = 1",
+        "time >= '2025-12-01' and extract(day from time) = 31",
+        "time >= '2025-12-29' and extract(isodow from time) = 5",
+        "time >= '2025-12-01' and to_char(time, 'Mon') = 'Mar'",
+        "time >= '2025-12-01' and to_char(time, 'Mon') <> 'Nov'",
+        "time >= '2025-12-01' and left(to_char(time, 'Mon YYYY'), 3) <> 'Nov'",
+        "extract(month from time) = (select extract(month from max(time)) from blocks)",
         "(block - (select min(block) from blocks)) / 600 <> 1",
+        "block - 600 < (select min(block) from blocks)",
         "date_trunc('month', time) <> (select date_trunc('month', max(time)) + interval '1 month' from blocks)",
+        "time >= (select date_trunc('month', max(time)) from blocks)",
     ];
-    assert_verdicts(tests.map(|test| (format!("select count(*) from blocks where {test}"), Verdict::Answered))).await;
+    assert_verdicts(tests.map(|test| (format!("select count(*) from blocks where {test}"), Verdict::Refused))).await;
 }
 
 #[tokio::test]

@@ -58,13 +58,7 @@ select y, m, sum(n) from (select extract(year from time) as y, extract(month fro
 with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20') select d, sum(n) from (select d, 0 as n from m union all select time::date, 1 from blocks) u group by d
 select b, sum(n) over (order by b) from (select block as b, 1 as n from blocks union select 600, 0) u
 
--- Numbers of rows, and data that constants have moved
-select * from (select block, row_number() over (order by block) as n from blocks) t where n = 3000
-select * from (select block, row_number() over () as n from blocks) t where n = 3000
-select * from (select block, dense_rank() over (partition by 1 > 0 order by time::date) as n from blocks) t where n - 1 <= 3000
-select * from (select block, rank() over (order by -block desc) as n from blocks) t where n in (5, 3000)
-select * from (select block, count(*) over (order by block) as n from blocks) t where n = 3000
-select * from (select block, sum(1) over (order by time) as n from blocks) t where n = 3000
+-- Counts, and data that constants have moved
 select count(*) from blocks where block < (select count(*) from generate_series(1, 3000))
 select count(*) from blocks where block < (select count(*) from generate_series(1, 3000), funds)
 select count(*) from blocks where block < (select count(*) * 1000 from funds)

@@ -1,0 +1,78 @@
+//! Where a query's rows end, so that an export names no later block than it reaches.
+
+use super::origins::{Axis, Origin, Position};
+use super::{Horizon, Walk, reach::Reach};
+use datafusion::common::{Result, tree_node::TreeNodeRecursion};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, Operator};
+
+/// No row is past this block, and none is past this time, in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct End {
+    pub block: i64,
+    pub time: i64,
+}
+
+impl End {
+    pub const NONE: Self = Self { block: i64::MAX, time: i64::MAX };
+
+    pub(super) fn lower_to(&mut self, other: Self) {
+        *self = Self { block: self.block.min(other.block), time: self.time.min(other.time) };
+    }
+
+    /// An end for the rows of both.
+    pub fn later(self, other: Self) -> Self {
+        Self { block: self.block.max(other.block), time: self.time.max(other.time) }
+    }
+}
+
+pub struct Ends {
+    /// Of each table of the chain, and of each call that reads the holdings index.
+    pub tables: Vec<End>,
+    /// The earliest that the query names. `None` if its rows may stop short of that, as they do under a `LIMIT`.
+    pub first: Option<End>,
+}
+
+/// `plan` must have passed [`super::check`].
+pub fn ends(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<Ends> {
+    let walk = Walk::over(plan, horizon, state, Some(End::NONE))?;
+    let mut tables: Vec<_> = (0..walk.scans.len()).map(|scan| *walk.closed.get(&scan).unwrap_or(&End::NONE)).collect();
+    while let Some((scan, end)) = walk.joined.iter().find_map(|&(scan, other)| {
+        let mut end = tables[scan];
+        end.lower_to(tables[other]);
+        (end != tables[scan]).then_some((scan, end))
+    }) {
+        tables[scan] = end;
+    }
+    let mut is_cut = walk.cut.union(&walk.required).any(|&scan| tables[scan] == End::NONE);
+    plan.apply_with_subqueries(|step| {
+        is_cut |= matches!(step, LogicalPlan::Limit(_));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    tables.extend(walk.calls.iter().map(|end| end.unwrap_or(End::NONE)));
+    let mut first = walk.first_end.filter(|_| !is_cut);
+    first.iter_mut().for_each(|first| tables.iter().for_each(|&end| first.lower_to(end)));
+    Ok(Ends { tables, first })
+}
+
+impl Walk<'_> {
+    /// The end of a limit that is within the watermark, if ends are sought: the earliest watermark that it is within.
+    pub(super) fn end(&mut self, position: &Position, operator: Operator, limit: &Origin) -> Result<End> {
+        let Some(mut first) = self.first_end else { return Ok(End::NONE) };
+        let (mut low, mut high) = (-1, self.last(position.axis));
+        while low < high {
+            let middle = low + (high - low) / 2;
+            match self.reach_at(middle, position, operator, limit)? {
+                Reach::Ends => high = middle,
+                _ => low = middle + 1,
+            }
+        }
+        let end = match position.axis {
+            Axis::Block => End { block: high, ..End::NONE },
+            Axis::Time => End { time: high, ..End::NONE },
+        };
+        first.lower_to(end);
+        self.first_end = Some(first);
+        Ok(end)
+    }
+}
