@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .basics import Json
+from .chains import chain_warnings
 from .negative import count_negative
 from .package import unchecked_starts
 from .reconciled import doubts, terms
@@ -39,7 +40,7 @@ def claims(document: Json, listed: list[Json] | None) -> str:
         lines += unchecked_starts(document["package"], listed)
     if "finality" in document and ("report" in document or listed):
         lines.append("the rows leave out the native coin, which has no events")
-    warned = "".join(f"  WARNING: {line}.\n" for line in lines)
+    warned = "".join(f"  WARNING: {line}.\n" for line in chain_warnings(document) + lines)
     return f"{warned}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}.{trust(document)}"
 
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from .basics import Json, check_signature, digest, raw, require
 from .bound import check_bound, check_dispute, check_finality_rule
+from .chains import ETHER_LOGS, coin_logs
 from .event import check_event, check_log
 from .form import MAX_FILE_BYTES, parse
 from .large import LARGE_FILE_BYTES, signed_parts
@@ -56,6 +57,9 @@ def verify(file: bytes, keys: Keys) -> Json:
         else:
             may_omit = "finality" in document or "omits_ether_logs" not in document["report"]
             require(may_omit, "it omits logs of ether, which its chain lacks")
+            if coin := document["report"].get("coin_logs"):
+                is_own = "omits_ether_logs" in document["report"] and ETHER_LOGS != coin == coin_logs(document)
+                require(is_own, "it omits logs that are not of its chain's native coin")
             check_report(document["report"], header.height)
     if "opening" in document:
         check_bound(document["opening"], document)

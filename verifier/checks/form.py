@@ -188,6 +188,7 @@ PARTS = {
             "unexplained": record(wallet_events=NUMBER, tokens=NUMBER, harmless_version=NUMBER),
             "counts_items": mark,
             "omits_ether_logs": mark,
+            "coin_logs": ADDRESS,
             "comparison_version": NUMBER,
             "negative_balances": positive,
             "shared_wallets": array(record(wallet=ADDRESS, funds=array(STRING), other_funds=NUMBER)),
@@ -224,7 +225,8 @@ def needs_v2(document: Json) -> bool:
 def needs_v4(report: Json) -> bool:
     """Whether it has a member that the third format lacks."""
     names_wallets = any("named_wallets" in answer for answer in report.get("answer", {}).values())
-    return "negative_balances" in report or report.get("comparison_version", 2) != 2 or names_wallets
+    has_member = "negative_balances" in report or "coin_logs" in report
+    return has_member or report.get("comparison_version", 2) != 2 or names_wallets
 
 
 def needed_format(document: Json) -> str:

@@ -1,18 +1,23 @@
 """What a certificate of 0.5.0 or 0.6.0 may have let pass by a rule that has been corrected since."""
 
 from .basics import Json
-
-ETHER_LOGS = "0x" + "ff" * 19 + "fe"
+from .chains import ETHER_LOGS, coin_logs
 
 
 def false_ether(document: Json) -> dict[str, int]:
-    """Ethereum logs some moves of ether as transfers of this address. They add up to no balance."""
-    report = document.get("report", {})
-    if "finality" not in document or "omits_ether_logs" in report:
+    """A chain logs some moves of its native coin as transfers of one address. They add up to no balance."""
+    report, counts = document.get("report", {}), {}
+    if "finality" not in document:
         return {}
-    rows = (row for answer in report.get("answer", {}).values() for row in answer.get("bridges", answer["rows"]))
-    what = "rows that take ether's logs for a token (by a rule of 0.5.0, since corrected: certify again)"
-    return {what: sum(row["token"] == ETHER_LOGS for row in rows)}
+    answers = report.get("answer", {}).values()
+    tokens = [row["token"] for answer in answers for row in answer.get("bridges", answer["rows"])]
+    if "omits_ether_logs" not in report:
+        what = "rows that take ether's logs for a token (by a rule of 0.5.0, since corrected: certify again)"
+        counts[what] = tokens.count(ETHER_LOGS)
+    if "coin_logs" not in report and (coin := coin_logs(document)) != ETHER_LOGS:
+        what = "rows that take the native coin's logs for a token (by a rule of 0.6.0, since corrected: certify again)"
+        counts[what] = tokens.count(coin)
+    return counts
 
 
 def of_transactions(answer: Json, report: Json) -> dict[str, int]:

@@ -264,6 +264,7 @@ fn rest_of_report(report: &Report) -> Value {
         unexplained,
         counts_items,
         omits_ether_logs,
+        coin_logs,
         comparison_version,
         undecoded,
         negative_balances,
@@ -319,7 +320,7 @@ fn rest_of_report(report: &Report) -> Value {
         "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
         "counts_items": counts_items, "comparison_version": comparison_version, "answer": answer, "policy": policy,
         "omits_ether_logs": omits_ether_logs.then_some(true), "funds with no wallet": without_wallets,
-        "negative_balances": negative_balances, "named_wallets": report.answer.named_wallets(),
+        "negative_balances": negative_balances, "coin_logs": coin_logs, "named_wallets": report.answer.named_wallets(),
         "compared_value": report.answer.materiality().map(|it| &it.compared_value),
     })
 }

@@ -389,6 +389,18 @@ mod tests {
     }
 
     #[test]
+    fn another_coins_logs_are_left_out_only_if_the_certificate_names_them() {
+        let (mut body, topics) = (Vec::new(), [TRANSFER, WALLET.into_word().0, [0; 32]]);
+        let coin = corvid::Network::of(137).coin_logs;
+        body::put_transaction(&mut body, 0, 1, &[0; 32]);
+        body::put_event(&mut body, 0, &coin.0, &topics, &U256::from(3).to_be_bytes::<32>());
+        for coin_logs in [None, Some(coin)] {
+            let report = Report { omits_ether_logs: true, coin_logs, ..holding(Vec::new()) };
+            assert_eq!(check(&report, vec![1], &body).is_ok(), coin_logs.is_some());
+        }
+    }
+
+    #[test]
     fn ethers_logs_are_a_token_only_in_a_certificate_of_the_earlier_rule() {
         let (mut body, topics) = (Vec::new(), [TRANSFER, WALLET.into_word().0, [0; 32]]);
         body::put_transaction(&mut body, 0, 1, &[0; 32]);

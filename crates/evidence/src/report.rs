@@ -35,6 +35,9 @@ pub struct Report {
     /// Whether Ethereum's own logs of ether are left out. 0.5.0 took them for a token's.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub omits_ether_logs: bool,
+    /// The address that is left out in place of Ethereum's, on a chain whose native coin has another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coin_logs: Option<Address>,
     /// The [`Version`] of the rules by which differences were classed, or transactions matched. 0.5.0 gave none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub comparison_version: Option<u64>,
@@ -350,6 +353,7 @@ impl Report {
             unexplained,
             counts_items: false,
             omits_ether_logs: false,
+            coin_logs: None,
             comparison_version: answer.is_classed_or_matched().then_some(Version::default() as u64),
             undecoded,
             negative_balances: None,
@@ -377,9 +381,15 @@ impl Report {
 
     /// Whether it has a member that the third format lacks.
     pub(crate) fn needs_v4(&self) -> bool {
-        self.negative_balances.is_some()
+        self.coin_logs.is_some()
+            || self.negative_balances.is_some()
             || self.compared_under() >= Version::V3
             || self.answer.named_wallets().is_some()
+    }
+
+    /// The address whose logs it leaves out, as those of the native coin.
+    pub(crate) fn omitted_logs(&self) -> Option<Address> {
+        self.omits_ether_logs.then(|| self.coin_logs.unwrap_or(corvid::token::ETHER_LOGS))
     }
 
     pub(crate) fn compared_under(&self) -> Version {

@@ -3,7 +3,7 @@
 //! Such a file does not say how its books were read. So all is counted that a rule could have let pass.
 
 use crate::{Answer, Report, Transactions};
-use corvid::{ChainKind, token::ETHER_LOGS};
+use corvid::{ChainKind, Network, token::ETHER_LOGS};
 use foldhash::HashSet;
 use ledger::TokenRule;
 use reconciliation::transactions::{Break, Kind};
@@ -89,6 +89,18 @@ pub fn false_ether(report: &Report, chain: ChainKind) -> Doubt {
         keys.iter().filter(|key| key.1.token == ETHER_LOGS).count() as u64,
         "Rows that take ether's logs for the token 0xff…fe, by a rule of 0.5.0, since corrected",
         "Their amounts are no balances of ether. Certify again",
+    )
+}
+
+/// And for those that were made of the logs of another chain's native coin.
+pub fn false_coin(report: &Report, chain: ChainKind, chain_id: u64) -> (u64, &'static str, &'static str) {
+    let coin = Network::of(chain_id).coin_logs;
+    let may_have_any = !chain.is_corvid() && coin != ETHER_LOGS && report.coin_logs.is_none();
+    let keys = if may_have_any { report.answer.keys() } else { Vec::new() };
+    (
+        keys.iter().filter(|key| key.1.token == coin).count() as u64,
+        "Rows that take the native coin's logs for a token, by a rule of 0.6.0, since corrected",
+        "Their amounts are no balances of the coin. Certify again",
     )
 }
 

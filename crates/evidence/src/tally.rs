@@ -5,7 +5,7 @@ use crate::rejection::{Rejection, require};
 use crate::transactions::replay::{self, Calendar, Dated, Movements, Wanted};
 use crate::{Amount, Answer, Fund, Line, Report, Wallet};
 use corvid::echo::{ItemMove, echoes};
-use corvid::token::{ETHER_LOGS, Form};
+use corvid::token::Form;
 use corvid::{Address, Asset, B256, Height, Millis, U256, body::Event, word::Word};
 use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
@@ -45,7 +45,7 @@ impl Holds {
 struct Asked {
     tokens: HashMap<Address, TokenRule>,
     counts_items: bool,
-    omits_ether_logs: bool,
+    omitted_logs: Option<Address>,
     first: Option<Height>,
     last: Height,
     /// For transactions: the movements that they are matched with, and the last block of those.
@@ -58,7 +58,7 @@ impl Asked {
     }
 
     fn omits(&self, contract: &Address) -> bool {
-        self.omits_ether_logs && *contract == ETHER_LOGS
+        self.omitted_logs == Some(*contract)
     }
 
     fn counts_items_of(&self, token: &Address, form: Form) -> bool {
@@ -176,8 +176,8 @@ impl Rules {
             self.calendar.add(it, all_changes.into_iter());
             (Wanted::by(it), it.until_block)
         });
-        let &Report { counts_items, omits_ether_logs, .. } = report;
-        self.reports.push(Asked { tokens, counts_items, omits_ether_logs, first, last, matched });
+        let (counts_items, omitted_logs) = (report.counts_items, report.omitted_logs());
+        self.reports.push(Asked { tokens, counts_items, omitted_logs, first, last, matched });
     }
 
     pub fn note_block(&self, block: Height, time: Millis, tally: &mut Tally) {

@@ -170,13 +170,19 @@ impl Signed {
             "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."
                 .into(),
         );
+        let (chain, chain_id) = (self.document.finality, self.document.chain_id.parse().unwrap_or_default());
+        let of_chain = warning::lines(chain.warning(chain_id).map(Warning::Chain));
         let of_report = match self.claim() {
-            Claim::Certificate(bound, report) => warnings(report, (self.document.finality, bound.block), replayed),
+            Claim::Certificate(bound, report) => warnings(report, (chain, chain_id, bound.block), replayed),
             _ => Vec::new(),
         };
         Verdict {
             title,
-            warnings: of_report.into_iter().chain(self.document.package.iter().map(|_| UNCHECKED.into())).collect(),
+            warnings: of_chain
+                .into_iter()
+                .chain(of_report)
+                .chain(self.document.package.iter().map(|_| UNCHECKED.into()))
+                .collect(),
             proved,
             attested,
             trusted: self.trusted(replayed),
@@ -210,7 +216,7 @@ impl Signed {
     }
 }
 
-fn warnings(report: &Report, (chain, block): (ChainKind, Height), replayed: Option<&Replayed>) -> Vec<String> {
+fn warnings(report: &Report, (chain, id, block): (ChainKind, u64, Height), replayed: Option<&Replayed>) -> Vec<String> {
     let Unexplained { wallet_events: attested, tokens, .. } = report.unexplained.unwrap_or_default();
     let matches = if let Answer::Transactions(it) = &report.answer { it.counts } else { Default::default() };
     let of_answer = [
@@ -235,7 +241,8 @@ fn warnings(report: &Report, (chain, block): (ChainKind, Height), replayed: Opti
             "Such a token is in no balance",
         ),
     ];
-    let of_file = of_file.into_iter().chain(superseded::doubts(report)).chain([superseded::false_ether(report, chain)]);
+    let false_tokens = [superseded::false_ether(report, chain), superseded::false_coin(report, chain, id)];
+    let of_file = of_file.into_iter().chain(superseded::doubts(report)).chain(false_tokens);
     let of_policy = report.answer.materiality().into_iter().flat_map(Materiality::warnings);
     let of_wallets = report.answer.named_wallets().and_then(NamedWallets::warning);
     let lines = of_policy.chain(breaks).chain(of_wallets).chain(warning::lines(of_answer.into_iter().chain(coin)));
@@ -270,7 +277,11 @@ fn claim_of_rows(report: &Report) -> String {
             )
         }
     };
-    let ether = if report.omits_ether_logs { ", other than the chain's own logs of ether" } else { "" };
+    let ether = match report.coin_logs {
+        Some(_) => ", other than the logs of the chain's native coin",
+        None if report.omits_ether_logs => ", other than the chain's own logs of ether",
+        None => "",
+    };
     format!(
         "For the listed wallets and under the rules below, the {figures} are right, and leave out no {standards} transfer{ether}{ruled}{counted}{excepted}"
     )

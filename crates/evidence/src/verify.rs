@@ -6,7 +6,8 @@ use crate::rejection::{Rejection, require};
 use crate::shape::LARGE_FILE_BYTES;
 use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, Since, canonical};
 use chain::Header;
-use corvid::{B256, B512, Chain, ChainKind};
+use corvid::token::ETHER_LOGS;
+use corvid::{B256, B512, Chain, ChainKind, Network};
 use ed25519_dalek::{Signature, VerifyingKey};
 
 /// The public keys that the reader trusts. They must not come from the file.
@@ -87,6 +88,8 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
     match document.claim()? {
         Claim::Certificate(bound, report) => {
             require!(!(report.omits_ether_logs && kind.is_corvid()), "it omits logs of ether, which its chain lacks");
+            let is_own = |it| report.omits_ether_logs && it != ETHER_LOGS && it == Network::of(chain.id).coin_logs;
+            require!(report.coin_logs.is_none_or(is_own), "it omits logs that are not of its chain's native coin");
             check_bound(bound).and_then(|_| report.check(bound.block))?
         }
         Claim::Event(bound, event) => check_event(event, &check_bound(bound)?)?,

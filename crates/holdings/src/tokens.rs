@@ -2,8 +2,8 @@
 
 use crate::emitters::Emitted;
 use crate::{AsOf, HoldingsError, Label, Marks};
-use corvid::token::{ETHER_LOGS, Form};
-use corvid::{Address, Asset, B256, Height};
+use corvid::token::Form;
+use corvid::{Address, Asset, B256, Height, Network};
 use foldhash::HashMap;
 use holdings_index::posting::{ItemPosting, Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
@@ -22,7 +22,7 @@ type Listed = Arc<HashMap<Address, TokenRule>>;
 pub struct Rules {
     listed: Listed,
     counts_items: bool,
-    omits_ether_logs: bool,
+    coin_logs: Option<Address>,
 }
 
 /// How one contract's events enter balances.
@@ -31,19 +31,19 @@ pub(crate) struct Rule {
     pub listed: TokenRule,
     counts_items: bool,
     /// It is no token, so its events are neither in a balance nor unexplained.
-    is_ether: bool,
+    is_coin: bool,
 }
 
 impl Rule {
     /// Whether events of this form enter the token's own balance.
     #[inline]
     pub fn counts(self, form: Form) -> bool {
-        !self.is_ether && self.listed.counts(form)
+        !self.is_coin && self.listed.counts(form)
     }
 
     #[inline]
     pub fn counts_items(self, form: Form) -> bool {
-        !self.is_ether && self.counts_items && self.listed.counts_items(form)
+        !self.is_coin && self.counts_items && self.listed.counts_items(form)
     }
 
     /// Whether they enter either kind of balance.
@@ -54,7 +54,7 @@ impl Rule {
 
     #[inline]
     pub fn leaves_unexplained(self, form: Form) -> bool {
-        !self.is_ether && !self.reads(form)
+        !self.is_coin && !self.reads(form)
     }
 
     /// Whether their count is a guess if the contract also reports in ERC-1155. Each may be a move, or a second report of one.
@@ -75,9 +75,11 @@ impl Rule {
 
 impl Rules {
     pub fn new(view: &State, tokens: TokensVersion, decoder: DecoderVersion) -> Result<Self, HoldingsError> {
-        let (counts_items, omits_ether_logs) = (view.tokens.counts_items(tokens), !view.chain_kind.is_corvid());
+        let counts_items = view.tokens.counts_items(tokens);
+        let coin_logs =
+            (!view.chain_kind.is_corvid()).then(|| Network::of(view.chain.unwrap_or_default().id).coin_logs);
         let listed = remembered(&view.tokens, tokens, holdings_index::scan::decoder(view, decoder)?);
-        Ok(Self { listed, counts_items, omits_ether_logs })
+        Ok(Self { listed, counts_items, coin_logs })
     }
 
     /// How many tokens have one.
@@ -85,8 +87,9 @@ impl Rules {
         self.listed.len()
     }
 
-    pub fn omits_ether_logs(&self) -> bool {
-        self.omits_ether_logs
+    /// The address whose logs are of the chain's native coin, and no token's.
+    pub fn coin_logs(&self) -> Option<Address> {
+        self.coin_logs
     }
 
     pub fn counts_items(&self) -> bool {
@@ -100,8 +103,8 @@ impl Rules {
 
     #[inline]
     pub(crate) fn of(&self, token: &Address) -> Rule {
-        let is_ether = self.omits_ether_logs && *token == ETHER_LOGS;
-        Rule { listed: self.listed.get(token).copied().unwrap_or_default(), counts_items: self.counts_items, is_ether }
+        let is_coin = self.coin_logs == Some(*token);
+        Rule { listed: self.listed.get(token).copied().unwrap_or_default(), counts_items: self.counts_items, is_coin }
     }
 }
 

@@ -142,6 +142,43 @@ fn neither_verifier_lets_a_certificate_of_corvid_omit_the_address_of_ethers_logs
     assert_eq!(verdicts(&file(draft)), [false; 2]);
 }
 
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_know_the_same_chains() {
+    let list = "from checks.chains import NETWORKS\nfor id, it in NETWORKS.items(): print(id, *it, sep='|')";
+    let mut python = Command::new(std::env::var("VERIFIER_PYTHON").unwrap());
+    let output =
+        python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier")).args(["-Bc", list]).output();
+    let row = |(id, it): &(u64, corvid::Network)| {
+        format!("{id}|{}|{}|{:#x}\n", it.name, it.flaw.unwrap_or("None"), it.coin_logs)
+    };
+    assert_eq!(String::from_utf8(output.unwrap().stdout).unwrap(), String::from_iter(corvid::NETWORKS.iter().map(row)));
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_warn_of_polygon_and_its_coin_in_a_certificate_of_0_6() {
+    let file = include_bytes!("polygon-v3.json");
+    let keys = Document::parse(file).unwrap().own_keys();
+    let (output, ours) = (python(&[file], &keys, &[]), verify(file, &keys).unwrap().verdict(None).warnings);
+    assert!(output.status.success());
+    for warnings in [String::from_utf8(output.stdout).unwrap(), ours.concat()] {
+        assert!(warnings.contains("137 is Polygon") && warnings.contains("the native coin's logs for"), "{warnings}");
+    }
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn neither_verifier_lets_a_certificate_pass_a_token_off_as_the_native_coin() {
+    let old = Document::parse(include_bytes!("polygon-v3.json")).unwrap();
+    let (chain, coin) = (Chain { id: 137, key: old.chain_key }, corvid::Network::of(137).coin_logs);
+    for address in [coin, corvid::Address::repeat_byte(0x70), corvid::token::ETHER_LOGS] {
+        let report = old.report.clone().map(|report| evidence::Report { coin_logs: Some(address), ..report });
+        let draft = Draft { bound: old.bound.clone(), report, kind: old.finality, ..Draft::new(chain, old.log) };
+        assert_eq!(verdicts(&file(draft)), [address == coin; 2]);
+    }
+}
+
 /// Whether each verifier accepts the file under its own keys.
 fn verdicts(file: &[u8]) -> [bool; 2] {
     let keys = Document::parse(file).unwrap().own_keys();

@@ -265,25 +265,32 @@ async fn on_ethereum_the_logs_of_ether_are_no_tokens() {
     };
     let (paid, burnt) =
         ([transfer(), wallet.into_word(), B256::ZERO], [topic("Burn(address,uint256)"), wallet.into_word()]);
-    let logs = [log(ETHER_LOGS, &paid), log(ETHER_LOGS, &burnt), log(token, &paid)].concat();
+    let polygon = corvid::Network::of(137).coin_logs;
     let ethereum = ChainKind::Ethereum(FinalityRule { quorum: 1, signature: Default::default() });
-    for (chain_kind, tokens, unexplained) in
-        [(ChainKind::Corvid, vec![token, ETHER_LOGS], 1), (ethereum, vec![token], 0)]
-    {
+    for (chain_kind, id, coin, tokens, unexplained) in [
+        (ChainKind::Corvid, 1, ETHER_LOGS, vec![token, ETHER_LOGS], 1),
+        (ethereum, 1, ETHER_LOGS, vec![token], 0),
+        (ethereum, 1, polygon, vec![token, polygon], 1),
+        (ethereum, 137, polygon, vec![token], 0),
+    ] {
+        let mut sorted = tokens.clone();
+        sorted.sort();
+        let logs = [log(coin, &paid), log(coin, &burnt), log(token, &paid)].concat();
         let mut world = World::new(2, &logs, true).await;
         let stakes = vec![Ownership { wallet, from_block: 0, to_block: None }];
         world.ledger.apply(Command::ImportFunds([("Oak".into(), stakes)].into())).unwrap();
         world.backfill(2).await;
         let (mut as_of, node) = (world.as_of(100, FundsVersion(1)), &world.nodes[0]);
-        Arc::make_mut(&mut as_of.view).chain_kind = chain_kind;
+        let view = Arc::make_mut(&mut as_of.view);
+        (view.chain_kind, view.chain) = (chain_kind, view.chain.map(|chain| corvid::Chain { id, ..chain }));
         for subject in [Subject::Fund("Oak".into()), Subject::Wallet(wallet)] {
             let first = Cursor::first(&as_of, Some(subject.clone()), 0, None);
             let held = ready(async || node.holdings(&as_of, &subject).await).await;
             let stated = ready(async || node.statement(&as_of, &subject, 0).await).await;
             let moved = ready(async || node.movements(&as_of, &first, 10, &crate::memory()).await).await;
             let listed = ready(async || node.unexplained(&as_of, &first, 10).await).await;
-            assert_eq!(Vec::from_iter(held.holdings.iter().map(|it| it.token)), tokens);
-            assert_eq!(Vec::from_iter(stated.lines.iter().map(|it| it.token)), tokens);
+            assert_eq!(Vec::from_iter(held.holdings.iter().map(|it| it.token)), sorted);
+            assert_eq!(Vec::from_iter(stated.lines.iter().map(|it| it.token)), sorted);
             assert_eq!(Vec::from_iter(moved.movements.iter().map(|it| it.token).rev()), tokens);
             let counts = [held.warnings, stated.warnings, moved.warnings].map(|it| it.unexplained.wallet_events);
             assert_eq!((counts, listed.events.len() as u64), ([unexplained; 3], unexplained));

@@ -227,7 +227,8 @@ fn unshared(
         unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
         negative_balances: Some(negative_balances).filter(|&count| count > 0),
         counts_items: bound.view.tokens.counts_items(bound.tokens_version),
-        omits_ether_logs: rules.omits_ether_logs(),
+        omits_ether_logs: rules.coin_logs().is_some(),
+        coin_logs: rules.coin_logs().filter(|&address| address != corvid::token::ETHER_LOGS),
         shared_wallets: funds.iter().all(|fund| fund.name.is_some()).then(Vec::new),
         ..Report::new(answer, funds, undecoded, stamp.funds_version.0, stamp.decoder_version.0)
     }
