@@ -71,7 +71,7 @@ pub enum Ask {
     Balances {
         #[command(flatten)]
         subject: SubjectOptions,
-        /// Compares each token's events with an endpoint's `balanceOf` instead, and exits 1 if one differs
+        /// Compares each token's events with an endpoint's `balanceOf` instead, and exits 1 if one differs or cannot be compared
         #[arg(long)]
         tokens: bool,
         /// Compares only this token
@@ -240,9 +240,8 @@ impl Ask {
             }
             Ask::Balances { subject, tokens, of_token, bound } => {
                 let call = Call::new(reqwest::Method::GET, &["balances", if tokens { "tokens" } else { "native" }]);
-                let is_named = of_token.is_some();
                 let reply = client.json(&bound.add_to(subject.add_to(call)).with("token", of_token)).await?;
-                return balances(format, &reply, is_named);
+                return balances(format, &reply);
             }
             Ask::Unexplained { fund, wallet, of_token, summary, after, bound } => {
                 let subject = SubjectOptions { fund, wallet };
@@ -314,23 +313,28 @@ fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Res
 }
 
 /// Anyone can send a wallet a token that gives no balance, so that fails the command only if the token `is_named`.
-fn balances(format: Format, reply: &Value, is_named: bool) -> Result<ExitCode> {
+fn balances(format: Format, reply: &Value) -> Result<ExitCode> {
     let field = |name| api::rows::text(&reply[name]);
+    let rows = || reply["balances"].as_array().into_iter().flatten();
     let (columns, mut remark) = match reply["on_the_word_of"].as_str() {
-        Some(endpoint) => {
-            ("token symbol by_events balance_of agrees", format!("balance_of is only the word of {endpoint}."))
-        }
+        Some(endpoint) => (
+            match rows().any(|row| row.get("token_id").is_some()) {
+                true => "token symbol by_events balance_of agrees token_id",
+                false => "token symbol by_events balance_of agrees",
+            },
+            format!("balance_of is only the word of {endpoint}."),
+        ),
         None => (
             "wallet amount",
             format!("Total: {} wei, proved against the state root {}.", field("total"), field("state_root")),
         ),
     };
-    let verdicts = || reply["balances"].as_array().into_iter().flatten().filter_map(|row| row.get("agrees"));
+    let verdicts = || rows().filter_map(|row| row.get("agrees"));
     let unanswered = verdicts().filter(|agrees| agrees.is_null()).count();
     if unanswered > 0 {
         remark += &format!(" Tokens that gave no number, and were not compared: {unanswered}.");
     }
     let printed = format.print(reply, &Rows::pick(&reply["balances"], columns)).and_then(|()| format.remark(&remark));
-    let fails = verdicts().any(|agrees| agrees == false) || (is_named && unanswered > 0);
+    let fails = verdicts().any(|agrees| agrees != true);
     if fails { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
 }

@@ -1,6 +1,7 @@
 //! `demo --rpc` against a real anvil, which must be on the path, as must the Python verifier's packages.
 
 mod chain_key;
+mod chains;
 mod loss;
 mod node;
 mod year_end;
