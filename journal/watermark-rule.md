@@ -1,5 +1,7 @@
 # A structural rule for periods that end past W
 
+*[Five rules](five-rules-for-periods.md) have replaced the list of uses that is described here.*
+
 ## The problem
 
 [The check that was meant to fail closed](limits-fail-closed.md) did so for comparisons. It allowed arithmetic unless a pattern matched, and
