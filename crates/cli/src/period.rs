@@ -74,7 +74,7 @@ fn print_restatements(format: Format, reply: &Value) -> Result<ExitCode> {
     let count = |list: &str| reply[list].as_array().map_or(0, Vec::len);
     let whose = if reply["restatements"][0]["wallet"].is_null() { "fund" } else { "wallet" };
     let columns = format!(
-        "{whose} token token_id symbol figure closed restated difference whole_difference whole_closed whole_restated"
+        "{whose} token token_id symbol figure closed restated difference whole_difference whole_closed whole_restated negative"
     );
     let mut remark =
         format!("Restated figures: {}. Corrections since the close: {}.", count("restatements"), count("corrections"));

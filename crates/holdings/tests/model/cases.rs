@@ -76,7 +76,7 @@ async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
     let unexplained = json!({"wallet_events": 0, "tokens": 0, "harmless_version": 2});
     assert_eq!(
         json!(statement),
-        json!({"from_block": 8, "lines": [line], "undecoded": undecoded, "unexplained": unexplained})
+        json!({"from_block": 8, "lines": [line], "undecoded": undecoded, "unexplained": unexplained, "negative_balances": 0})
     );
 }
 

@@ -6,6 +6,7 @@ mod crowded_blocks;
 mod crowding;
 mod echoes;
 mod lagging;
+mod marks;
 mod naive;
 mod reconciling;
 mod rules;
@@ -226,6 +227,7 @@ impl Trial {
                 .all(|asset| statement.lines.binary_search_by_key(asset, |line| line.asset()).is_ok())
         );
         self.check_pages_of(&statement, as_of, subject).await;
+        marks::check_rows(naive, &answer, &statement);
 
         let only = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
         let only = only.map(|asset| if first.is_multiple_of(2) { asset } else { asset.token.into() });
@@ -285,12 +287,15 @@ impl Trial {
         let times: Vec<_> = self.world.blocks_of(as_of).iter().map(|block| block.header.time).collect();
         let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
         let (mut warnings, mut marks) = (holdings::Warnings::default(), Vec::new());
+        let (mut negative, mut keys) = (Vec::new(), BTreeSet::new());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {
             let page =
                 ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS), &memory()).await)
                     .await;
             assert!(page.movements.len() <= limit);
             warnings.add(&page.warnings);
+            negative.extend(page.movements.iter().map(|row| row.label.negative));
+            assert!(page.movements.iter().all(|row| keys.insert(row.movement_id.clone())));
             marks.extend(page.movements.iter().map(|row| (row.token, row.label.marks.undecoded)));
             rows.extend(page.movements.iter().map(|row| {
                 assert_eq!(row.time.as_millisecond() as u64, times[row.block as usize]);
@@ -300,6 +305,9 @@ impl Trial {
             next = page.next.map(|text| text.parse().unwrap());
         }
         check_undecoded(&warnings.undecoded, marks.into_iter(), &skipped, naive);
+        if naive.stakes.iter().all(|stake| stake.wallet != Address::ZERO) {
+            assert_eq!(negative, marks::of_movements(&rows));
+        }
         rows
     }
 

@@ -242,7 +242,8 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
     let time = client.rows("select time from blocks where block = 100").await?[0][0].take();
     let time: jiff::Timestamp = serde_json::from_value(time)?;
     let moved = shell(&format!("{} --format csv", commands[0]))?;
-    assert!(moved.ends_with(&format!(",{time},2500,2500,,,\n")), "{moved}");
+    let (row, key) = moved.trim_end_matches([',', '\n']).rsplit_once(',').unwrap_or_default();
+    assert!(row.ends_with(&format!(",{time},2500,2500,,,")) && key.starts_with("100-"), "{moved}");
     let held = shell(&format!("{} --format csv", commands[1]))?;
     assert!(held.contains(&format!("\n{WALLET},{CASH},CASH,2500,2500000000,6,")), "{held}");
     let by_symbol = cli(admin, &["statement", "Oak I", "--of-token", "cash"]).await?;

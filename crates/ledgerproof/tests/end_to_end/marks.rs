@@ -109,7 +109,18 @@ async fn a_negative_balance_is_marked_and_warned_of_in_every_answer() -> Result<
 async fn certificates_and_packages_have_the_warnings_of_their_answers() -> Result<()> {
     let world = overdrawn().await?;
     let (site, keys) = (&world.turn.site, key_options(&world.cluster.manifest).await?.join(" "));
-    for (question, certify) in [("holdings Oak", "certify Oak"), ("statement Oak", "certify Oak --statement")] {
+    let movements = ask(&world, "statement Oak --movements")?["movements"].take();
+    let row = |nth: usize, amount| {
+        format!("Oak,{},{},{amount}\n", movements[nth]["time"].as_str().unwrap_or_default(), address(1))
+    };
+    site.write("rows.csv", &format!("fund,date,token,amount\n{}{}", row(0, 100), row(1, -110)))?;
+    site.write("books.csv", &format!("fund,token,amount\nOak,{},-10\n", address(1)))?;
+    for (question, certify) in [
+        ("holdings Oak", "certify Oak"),
+        ("statement Oak", "certify Oak --statement"),
+        ("reconcile books.csv --unit base", "certify --books books.csv --unit base"),
+        ("reconcile --transactions rows.csv --unit base", "certify --transactions rows.csv --unit base"),
+    ] {
         let answered = ask(&world, &format!("{question} --at 255"))?["warnings"].take();
         assert!(answered.to_string().contains(WARNED), "{question}: {answered}");
         ask(&world, &format!("{certify} --at 255 --out oak.json"))?;
