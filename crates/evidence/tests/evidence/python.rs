@@ -50,6 +50,9 @@ fn both_verifiers_accept_and_reject_the_same_files() {
         cases.extend(changes.iter().filter_map(signed_again));
         cases.extend(changes.into_iter().chain(reformatted(&file)).chain([("unchanged".into(), file)]));
     }
+    for (_, file, _) in crate::negative::cases().into_iter().filter(|case| case.0 == "marked") {
+        cases.extend(changed(&file).iter().filter_map(signed_again));
+    }
     cases.extend(WORLD.cut_offs().into_iter().map(|(file, _)| ("a cut-off".into(), file)));
     cases.extend(WORLD.lone_wallets().into_iter().map(|(file, _)| ("a lone wallet".into(), file)));
     for size in 1..=24 {
@@ -104,6 +107,18 @@ fn both_verifiers_give_as_many_warnings() {
         let printed = String::from_utf8(python(&[&file], &WORLD.keys(), &[]).stdout).unwrap();
         let ours = verify(&file, &WORLD.keys()).unwrap().verdict(None).warnings;
         assert_eq!(printed.matches("WARNING").count(), ours.len(), "{printed}");
+    }
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_count_the_same_negative_balances() {
+    for (what, file, expected) in crate::negative::cases() {
+        let output = python(&[&file], &WORLD.keys(), &[]);
+        let printed = String::from_utf8(output.stdout).unwrap();
+        let line = printed.lines().find(|line| line.contains("WARNING: negative balances"));
+        let count = line.map_or(0, |line| line.rsplit(' ').next().unwrap().trim_end_matches('.').parse().unwrap());
+        assert_eq!(output.status.success().then_some(count), expected, "{what}: {printed}");
     }
 }
 

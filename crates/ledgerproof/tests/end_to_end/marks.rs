@@ -133,7 +133,7 @@ async fn certificates_and_packages_have_the_warnings_of_their_answers() -> Resul
     }
 
     ask(&world, "period close Q --at 255")?;
-    ask(&world, "certify Oak --period Q --out pack")?;
+    ask(&world, "certify Oak --period Q --out pack/")?;
     assert!(
         ask(&world, &format!("verify pack {keys}"))?.to_string().contains("Negative balances: in 1 of 1 certificates.")
     );
