@@ -60,7 +60,7 @@ def parser() -> argparse.ArgumentParser:
     command.add_argument(
         "--allow-named-losses",
         action="store_true",
-        help="excuse the losses that the query log names, for a run in which most disks or the archive go back",
+        help="excuse entries that the query log names as lost before they were archived, if most disks went back",
     )
     command.add_argument(
         "--expect", action="append", default=[], choices=UPHEAVALS, help="the run had a restore, or a node's removal"

@@ -18,6 +18,8 @@ from checker.load import is_whole, logged_at
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
 BUSY = "this node is busy"
+UNARCHIVED = re.compile("lost their disks|restarted together|the old one may have had some that it could not archive")
+"""The causes of a loss that the guarantees allow: the entries had not reached the archive when their disks went."""
 STALL_S = 10.1
 """The 10 s that W may lag, and a little for the difference between two machines' clocks."""
 
@@ -173,8 +175,8 @@ def fund_limits(case: Case) -> Verdicts:
                 yield entry, differ(entry.status, 200 if asked == own and entry.kind != "users" else 403)
 
 
-def _names(case: Case, listing: Entry, entry: Entry) -> bool:
-    """Whether a log or a backup names a loss of that node at that time."""
+def _names(case: Case, losses: Iterable[Json], entry: Entry) -> bool:
+    """Whether one of the losses is of that node at that time."""
 
     def moment(loss: Json, name: str, otherwise: float) -> float:
         return (
@@ -183,16 +185,20 @@ def _names(case: Case, listing: Entry, entry: Entry) -> bool:
 
     return any(
         moment(loss, "since", -inf) <= entry.done and entry.sent <= moment(loss, "until", inf)
-        for loss in listing.reply["losses"]
+        for loss in losses
         if loss.get("node") in (None, entry.node)
     )
 
 
 def _is_excused(case: Case, listing: Entry, entry: Entry) -> bool:
-    """Whether the log names its loss, in a run whose faults may cause one, and no backup has found it archived."""
-    if not case.allows_named_losses or not _names(case, listing, entry):
+    """Whether the log names its loss as the guarantees allow, after faults that may cause one.
+
+    Nothing excuses an entry that had been archived, as a backup or a loss from the start of time would show.
+    """
+    allowed = [loss for loss in listing.reply["losses"] if loss["since"] and UNARCHIVED.search(loss["error"])]
+    if not case.allows_named_losses or not _names(case, allowed, entry):
         return False
-    return all(_names(case, backup, entry) for backup in case.backups if entry.done < backup.sent)
+    return all(_names(case, backup.reply["losses"], entry) for backup in case.backups if entry.done < backup.sent)
 
 
 def _logged(case: Case, listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:

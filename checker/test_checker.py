@@ -35,6 +35,7 @@ from checker.provider import Provider
 from checker.queries import QUERIES
 
 WRONG_HASH = "0x" + "ab" * 32
+LOSS: Json = {"since": "2000-01-01T00:00:00Z", "until": "2999-01-01T00:00:00Z", "error": "most voters lost their disks"}
 HISTORY_BLOCKS = 3200
 PROFILE = f"""
 seed = 1
@@ -483,20 +484,22 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_named_loss_is_no_excuse(self) -> None:
         fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
-        losses = [{"since": None, "until": "2999-01-01T00:00:00Z"}]
+        losses = [LOSS]
         self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[], losses=losses))
 
-    def test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_a_backup_found(self) -> None:
-        def is_broken(until: str, has_backups: bool = False) -> bool:
-            emptied = {"entries": [], "losses": [{"since": None, "until": until}]}
+    def test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_was_archived(self) -> None:
+        def is_broken(has_backups: bool = False, **otherwise: str | None) -> bool:
+            emptied = {"entries": [], "losses": [LOSS | otherwise]}
             entries = [replace(e, reply=emptied) if e.kind == "log" else e for e in self.honest.entries]
             entries = [e for e in entries if has_backups or e.kind != "backup"]
             case = Case(History(self.honest.setting, entries), self.chain, allows_named_losses=True)
             return any(fault for _, fault in judge_history.query_log(case))
 
-        self.assertFalse(is_broken("2999-01-01T00:00:00Z"))
-        self.assertTrue(is_broken("2001-01-01T00:00:00Z"))
-        self.assertTrue(is_broken("2999-01-01T00:00:00Z", has_backups=True))
+        self.assertFalse(is_broken())
+        self.assertTrue(is_broken(until="2001-01-01T00:00:00Z"))
+        self.assertTrue(is_broken(has_backups=True))
+        self.assertTrue(is_broken(since=None))
+        self.assertTrue(is_broken(error="round 7 of the query log is damaged or absent"))
 
     def test_one_examination_tests_every_promise_that_needs_no_last_listing(self) -> None:
         case = Case(self.examination, self.chain)

@@ -20,7 +20,7 @@ back. One node compares all names after a store starts or is removed, and every 
 - Seventeen damaged slots stopped the log, by a limit from the time when a slot held the entries.
 - `log --user` had come to ignore case, but passed over 0.5.0's pieces by hashes of names in their own case. Those pieces are now read for any user.
 
-**What it leaves.** If no store has room, the spools are still emptied, since they would otherwise stop all questions. `status` and `check` then say so, until a store takes the copy.
+**What it left,** until [the copies got a share and rules of their own](../query-log-copies.md). If no store has room, the spools are still emptied, since they would otherwise stop all questions. `status` and `check` then say so, until a store takes the copy.
 A copy is never taken back, so a store's share does not shrink when others join. `cache_mib` does not count these files.
 
 **Cost.** Twice the compressed log on the stores' disks, and a read and two synced writes for each object.

@@ -46,6 +46,9 @@ pub struct Status {
     pub provisional_tip: Option<Height>,
     /// Files that are in no bucket, and have fewer than three copies in the archive and on nodes that are up.
     pub under_replicated: usize,
+    /// Whether part of the query log lacks copies that the stores should have, as after a disk was replaced.
+    #[serde(default)]
+    pub query_log_under_replicated: bool,
     /// The rows of `/v1/gaps`.
     pub gaps: u64,
     /// Blocks through W that no node which is up can give. Questions that need them are refused.

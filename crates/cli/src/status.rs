@@ -19,7 +19,7 @@ const RATE_WINDOW: Duration = Duration::from_secs(8);
 /// How often progress is printed where it cannot be redrawn.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns whether W is stalled, a gap is open or a restore is unfinished.
+/// Returns whether W is stalled, a gap is open, a restore is unfinished or the query log lacks copies.
 pub async fn show(client: &Client, format: Format) -> Result<bool> {
     let reply: Value = client.json(&Call::get("status")).await?;
     let status: Status = serde_json::from_value(reply.clone())?;
@@ -30,7 +30,8 @@ pub async fn show(client: &Client, format: Format) -> Result<bool> {
         let columns = "name address zone roles up writable draining voter files bytes";
         format.print(&reply, &Rows::pick(&reply["nodes"], columns))
     };
-    found(status.stalled.is_some() || status.gaps > 0 || status.restoring.is_some(), print())
+    let lacks_copies = status.query_log_under_replicated || status.archive.lacks_query_log;
+    found(status.stalled.is_some() || status.gaps > 0 || status.restoring.is_some() || lacks_copies, print())
 }
 
 fn summary(status: &Status) -> Vec<String> {
@@ -63,6 +64,7 @@ fn summary(status: &Status) -> Vec<String> {
         0 => "archived through W".into(),
         blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
     };
+    let log = if status.query_log_under_replicated { ", and part of the query log" } else { "" };
     lines.extend([
         format!("Lag          {lag}, {ranges} ranges left to backfill{}", age.unwrap_or_default()),
         format!(
@@ -71,7 +73,7 @@ fn summary(status: &Status) -> Vec<String> {
             HumanBytes(status.stored_bytes)
         ),
         format!("Gaps         {}", status.gaps),
-        format!("Copies       {} files under-replicated", status.under_replicated),
+        format!("Copies       {} files under-replicated{log}", status.under_replicated),
         format!("Archive      {}{archive_wait}", status.archive.location),
         format!("History      {history}, {} files on no store", status.archive.uncached_files),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),

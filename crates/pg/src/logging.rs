@@ -49,6 +49,14 @@ impl Connection {
         self.answering.take().into_iter().for_each(|request| request.end(Ok(())));
     }
 
+    /// An error can tell as much as an answer, so a statement whose text the log has cut gets only the reason for that.
+    pub fn unless_unlogged(&mut self, error: Error) -> Error {
+        match self.answering.as_mut().map(Request::check) {
+            Some(Err(refusal)) if !error.is_fatal => QueryError::Unavailable(refusal.to_string()).into(),
+            _ => error,
+        }
+    }
+
     pub async fn record_failure(&mut self, statement: Option<&str>, error: &Error) {
         if let Some(request) = self.answering.take().or_else(|| statement.map(|statement| self.logged(statement)))
             && let Err(error) = request.record(Err(error.message.clone())).await

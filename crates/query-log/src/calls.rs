@@ -1,6 +1,7 @@
 //! The calls between the nodes' query logs, and how a node answers each.
 
 use crate::QueryLog;
+use crate::archived::Problem;
 use crate::batch::Gatherer;
 use crate::collect::Place;
 use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
@@ -93,6 +94,8 @@ pub(crate) struct Release {
     pub round: Option<LastRound>,
     /// Otherwise the node makes a round of its own when that is due.
     pub was_read: bool,
+    /// Whether the stores have the round. Until then the node keeps everything, and remembers an earlier one.
+    pub is_copied: bool,
     /// Each with the length that was listed.
     pub copies: Vec<(StreamId, u64)>,
     /// The streams whose marks the round has taken over.
@@ -127,10 +130,15 @@ impl QueryLog {
         let log = self.clone();
         routes.handle(move |Read(stream, range)| log.on_disk(move |spool| spool.read(stream, range)));
         let log = self.clone();
-        routes.handle(move |Release { round, was_read, copies, marks }| {
-            log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
+        routes.handle(move |Release { round, was_read, is_copied, copies, marks }| {
+            if is_copied {
+                log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
+            }
+            Problem::Spooled.set(&log.links, !is_copied);
+            log.has_failed.store(false, Relaxed);
             log.was_collected.fetch_or(was_read, Relaxed);
             log.unnoted_start.lock().take_if(|_| round.is_some());
+            let round = round.filter(|_| is_copied);
             log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });
         let (gatherer, links) = (Gatherer::default(), self.links.clone());

@@ -3,9 +3,10 @@
 //! A node writes its entries as `stream`s to three `spool`s, and an answer waits until two in different zones have synced
 //! its entry (`write`). Every 20 s or so one node moves all spools into the archive (`collect`), as a `round` of sorted
 //! `piece`s. Each stream has a mark there meanwhile, so a round can tell what is missing (`account`).
-//! Two stores keep a copy of all that is `archived`.
+//! The spools let go once two stores have a copy of what is `archived`. Each user's texts have an `allowance`.
 
 mod account;
+mod allowance;
 mod archived;
 mod batch;
 mod calls;
@@ -30,7 +31,7 @@ mod stream;
 mod timeouts;
 mod write;
 
-pub use archived::Audit;
+pub use archived::{Audit, is_lack_of_copies};
 pub use clock::ReadClock;
 pub use entry::Entry;
 pub use ledger::query_log::Loss;
@@ -89,22 +90,36 @@ pub struct QueryLog {
     is_full: AtomicBool,
     /// Whether a round has listed its spool, since this was last cleared.
     was_collected: AtomicBool,
+    /// Whether its last round failed, and no other has listed its spool since.
+    has_failed: AtomicBool,
     /// When this process started, until a round has listed its spool.
     unnoted_start: Mutex<Option<Instant>>,
     turns: collect::Turns,
+    allowances: allowance::Allowances,
 }
 
 impl QueryLog {
     pub fn open(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> Result<Arc<Self>> {
         let Config { dir, archive, clock, gauge, held_bytes, timeouts } = config;
-        let copies = archived::Copies::serve(dir.clone(), gauge, routes);
-        let (spool, clock) = (Spool::open(dir, gauge, timeouts.write)?, clock::Clock::new(clock, routes));
+        let (spool, clock) = (Spool::open(dir.clone(), gauge, timeouts.write)?, clock::Clock::new(clock, routes));
+        let upkeep = archived::Upkeep::serve(dir, gauge, archive.clone(), routes);
         let (home, thread) = (Handle::current(), Threads::new("query-log", 1, || {})?);
-        let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, copies, clock, timeouts });
+        let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
-        let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(timeouts.turn));
+        let ((is_full, was_collected, has_failed, allowances), turns) =
+            (Default::default(), collect::Turns::new(timeouts.turn));
         let unnoted_start = Some(Instant::now()).into();
-        let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, unnoted_start, turns });
+        let log = Arc::new(Self {
+            links,
+            writers,
+            held_bytes,
+            is_full,
+            was_collected,
+            has_failed,
+            unnoted_start,
+            turns,
+            allowances,
+        });
         log.serve(routes);
         Ok(log)
     }
@@ -120,6 +135,8 @@ impl QueryLog {
         // In a task, since it computes for long.
         let migration = tokio::task::JoinSet::from_iter([legacy::migrate(self.links.clone(), store)]);
         tokio::join!(
+            self.refill(),
+            self.watch_share(),
             self.collect_when_due(),
             self.mend_when_due(),
             self.watch_disk(),

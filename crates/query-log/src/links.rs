@@ -1,7 +1,7 @@
 //! What the log's parts share: this node's spool and clock, and its ways to other nodes and to the archive.
 
 use crate::Timeouts;
-use crate::archived::Copies;
+use crate::archived::Upkeep;
 use crate::clock::Clock;
 use crate::spool::Spool;
 use archive::Archive;
@@ -20,7 +20,7 @@ pub(crate) struct Links {
     /// It sends lines and takes those of other nodes. On the node's runtime each step would wake a second thread.
     pub thread: Threads,
     pub spool: Arc<Spool>,
-    pub copies: Arc<Copies>,
+    pub upkeep: Upkeep,
     pub clock: Clock,
     pub timeouts: Timeouts,
 }

@@ -158,7 +158,10 @@ impl Packer {
             if let (Some(archive), Content::Inline(bytes)) = (&self.archive, &piece.content)
                 && bytes.len() > INLINE_BYTES
             {
-                let name = format!("{PIECES}/{}/{:032x}", piece.extent.first.strftime("%F"), rand::random::<u128>());
+                // The names sort by age, which is the order in which stores give their copies up.
+                let (last, random) = (piece.extent.last, rand::random::<u64>());
+                let name =
+                    format!("{PIECES}/{}/{:016x}{random:016x}", last.strftime("%F"), last.as_nanosecond() as u64);
                 archive.create(&name, bytes.clone()).await?;
                 piece.content = Content::Object(name);
             }

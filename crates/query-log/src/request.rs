@@ -3,11 +3,12 @@
 use crate::entry::{Entry, abridged};
 use crate::room::SHORT_LINE_BYTES;
 use crate::write::Writer;
-use crate::{QueryLog, line};
+use crate::{QueryLog, allowance, line};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ledger::Stamp;
 use std::sync::Arc;
+use std::time::Instant;
 
 const ABANDONED: &str = "the client left before the end of the answer";
 const UNFINISHED: &str = "no end is recorded: it is still being answered, or its node stopped";
@@ -23,6 +24,10 @@ pub struct Request {
     entry: Option<Entry>,
     /// It came after a restored cluster had taken over the log, which would take its entry for a lost one.
     is_too_late: bool,
+    /// The bytes of its text that its user's allowance has been charged, and whether the text has changed since.
+    charged: (usize, bool),
+    /// Set if its text is past that allowance. The text is then cut, and the request must not be answered.
+    refusal: Option<String>,
 }
 
 impl QueryLog {
@@ -32,12 +37,28 @@ impl QueryLog {
             log: self.clone(),
             entry: Some(self.entry(user, request)),
             is_too_late: self.links.ledger.is_replaced(),
+            charged: (0, true),
+            refusal: None,
         }
     }
 
     pub(crate) fn entry(&self, user: &str, request: String) -> Entry {
         let (node, user, request) = (self.links.name().to_string(), user.to_owned(), abridged(request));
         Entry { time: self.links.clock.now(), nonce: rand::random(), node, user, request, ..Entry::default() }
+    }
+
+    /// Fails with the reason if `user` may add no such `bytes` now.
+    fn charge(&self, user: &str, bytes: usize) -> Result<(), String> {
+        let daily = (bytes > 0).then(|| allowance::daily_bytes(&self.links.ledger.view())).flatten();
+        let Some(daily) = daily else { return Ok(()) };
+        self.allowances.take(user, bytes, daily, Instant::now()).map_err(|wait| {
+            format!(
+                "your long requests have used up the {} KiB a day that one user may add to the query log on this node: \
+                 send a shorter one, put long lists in a table of your own, or wait for {} s",
+                daily >> 10,
+                wait.as_secs() + 1
+            )
+        })
     }
 
     /// Long lines have a writer of their own, so that short ones neither wait for them nor are refused with them.
@@ -58,11 +79,25 @@ impl Request {
     /// Gives it another text.
     pub fn rename(&mut self, request: String) {
         let (entry, request) = (self.entry.as_mut().expect("it has not ended"), abridged(request));
-        let is_outdated = entry.step > 0 && entry.request != request;
-        entry.request = request;
-        if is_outdated {
-            self.open();
+        if entry.request != request && self.refusal.is_none() {
+            (entry.request, self.charged.1) = (request, true);
+            if entry.step > 0 {
+                self.open();
+            }
         }
+    }
+
+    /// Fails if it must not be answered, since the log will not have its whole text. Asking first saves the work.
+    pub fn check(&mut self) -> Result<()> {
+        if let Some(entry) = self.entry.as_mut().filter(|_| std::mem::take(&mut self.charged.1)) {
+            let cost = allowance::cost(&entry.request);
+            let is_paid = self.charged.0 > 0 && cost <= self.charged.0 + SHORT_LINE_BYTES;
+            // A text that has passed is not refused for the note of its files.
+            self.refusal = self.log.charge(&entry.user, if is_paid { 0 } else { cost }).err();
+            self.charged.0 = self.charged.0.max(cost);
+            self.refusal.iter().for_each(|_| allowance::cut(&mut entry.request));
+        }
+        self.refusal.clone().map_or(Ok(()), |refusal| Err(anyhow::Error::msg(refusal)))
     }
 
     /// Leaves no entry, if nothing is written yet.
@@ -72,6 +107,8 @@ impl Request {
 
     /// Records an error, or an answer that is complete and not yet sent. If this fails, the answer must not be sent.
     pub async fn record(mut self, outcome: Outcome) -> Result<()> {
+        let allowed = self.check();
+        let outcome = self.refusal.clone().map_or(outcome, Err);
         let Some(entry) = &mut self.entry else { return Ok(()) };
         if let Ok(bound) = outcome {
             entry.set_bound(bound);
@@ -83,13 +120,14 @@ impl Request {
             self.entry = Some(record);
             self.write_end(Err(error.to_string()));
         }
-        written
+        written.and(allowed)
     }
 
     /// Records that an answer is about to be sent, and may yet fail. If this fails, none of it must be sent.
     ///
     /// The entry is `unfinished` until [`Request::end`].
     pub async fn begin(&mut self, bound: Option<Stamp>) -> Result<()> {
+        self.check().inspect_err(|error| self.write_end(Err(error.to_string())))?;
         self.entry.iter_mut().for_each(|entry| entry.set_bound(bound));
         let Some(record) = self.unfinished() else { return Ok(()) };
         let written = self.write(&record).await;
@@ -103,6 +141,7 @@ impl Request {
 
     /// The first record fixes the time, so that entries follow each other in their stream as they do in the log.
     fn next_record(&mut self) -> Option<&mut Entry> {
+        self.check().ok();
         let entry = self.entry.as_mut()?;
         if entry.step == 0 {
             entry.time = self.log.links.clock.now();
@@ -118,7 +157,14 @@ impl Request {
 
     fn finished(&mut self, result: Result<(), String>) -> Option<Entry> {
         self.next_record()?.set_end(result);
-        self.entry.take()
+        let mut entry = self.entry.take()?;
+        // An error can repeat as much of a user's text as a request.
+        if let Some(error) = &mut entry.error
+            && self.log.charge(&entry.user, allowance::cost(error)).is_err()
+        {
+            allowance::cut(error);
+        }
+        Some(entry)
     }
 
     fn write_end(&mut self, result: Result<(), String>) {

@@ -1,6 +1,6 @@
-//! How much of a disk that is nearly full a spool may take.
+//! How much of a disk the log may take.
 //!
-//! Questions go on beside full stores, so it takes part of the ledger's reserve: half, and a quarter more for short
+//! A store's copies have a share of it. Questions go on beside full stores, so a spool takes part of the ledger's reserve: half, and a quarter more for short
 //! lines, so that a few long statements do not stop every question.
 
 use std::io;
@@ -11,6 +11,18 @@ use store::Space;
 pub type Gauge = fn(&Path) -> io::Result<Space>;
 
 pub(crate) const SHORT_LINE_BYTES: usize = 4 << 10;
+
+/// The copies have a tenth of each store's disk.
+pub(crate) const SHARE_DIVISOR: u64 = 10;
+
+pub(crate) fn share(space: &Space) -> u64 {
+    space.size / SHARE_DIVISOR
+}
+
+/// For a copy that no spool waits for.
+pub(crate) fn check_beside_reserve(space: Space, bytes: u64) -> io::Result<()> {
+    if space.free < space.reserve + bytes { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
 
 /// Fails if so many `bytes` of lines would leave the ledger too little.
 pub(crate) fn check(space: Space, bytes: usize, are_long: bool) -> io::Result<()> {

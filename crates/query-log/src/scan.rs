@@ -80,6 +80,10 @@ pub(crate) struct Scan {
     branches: BTreeSet<(RoundId, Option<Timestamp>)>,
     /// What the books of branches name.
     inherited: Vec<Loss>,
+    /// Whether it only sees that objects can be read.
+    skims: bool,
+    /// The rounds that it has come to while it skims, whether or not they could be read.
+    pub reached: BTreeSet<RoundId>,
     /// The periods of what could not be read.
     pub losses: Vec<Loss>,
 }
@@ -101,6 +105,8 @@ impl Scan {
             failure,
             branches,
             inherited,
+            skims: false,
+            reached: [round.id].into(),
             losses,
         };
         scan.add_round(round, 0);
@@ -109,16 +115,20 @@ impl Scan {
 
     /// Reads the newest objects, about so many at `most`, and decodes no entry.
     pub async fn open_objects(objects: &Objects, round: &Round, most: usize) -> Self {
-        let (mut scan, mut pieces) = (Self::new(objects, round, &Filter::default(), Order::NewestFirst, None), 0);
-        while let Some(next) = scan.parts.first_entry().filter(|_| scan.fetched + pieces < most) {
-            if let Source::Frame(_) | Source::Piece(Content::Inline(_)) = next.get().source {
+        let mut scan = Self { skims: true, ..Self::new(objects, round, &Filter::default(), Order::NewestFirst, None) };
+        while let Some(next) = scan.parts.first_entry().filter(|_| scan.fetched < most) {
+            if let Source::Piece(Content::Inline(_)) = next.get().source {
                 next.remove();
             } else {
-                pieces += usize::from(matches!(next.get().source, Source::Piece(_)));
                 scan.open_next().await;
             }
         }
         scan
+    }
+
+    /// Whether it has come to the end, with the archive in reach.
+    pub fn is_complete(&self) -> bool {
+        self.parts.is_empty() && self.failure.is_none()
     }
 
     pub fn take_losses(&mut self) -> impl Iterator<Item = Loss> {
@@ -143,13 +153,24 @@ impl Scan {
     }
 
     async fn open_next(&mut self) {
-        let is_rounds = |part: &Part| matches!(part.source, Source::Span(_) | Source::Rounds(..));
-        let ahead = self.parts.iter().skip(1).take((self.fetched / 8).min(FETCHES)).filter(|(_, part)| is_rounds(part));
+        let is_fetched = |part: &Part| match part.source {
+            Source::Span(_) | Source::Rounds(..) => true,
+            Source::Piece(Content::Object(_)) => self.skims,
+            _ => false,
+        };
+        let ahead =
+            self.parts.iter().skip(1).take((self.fetched / 8).min(FETCHES)).filter(|(_, part)| is_fetched(part));
         let keys = Vec::from_iter(self.parts.keys().take(1).chain(ahead.map(|(key, _)| key)).copied());
         let parts = Vec::from_iter(keys.iter().filter_map(|key| self.parts.remove(key)));
-        self.fetched += parts.iter().filter(|part| is_rounds(part)).count();
+        self.fetched += parts.iter().filter(|part| is_fetched(part)).count();
         let opened = join_all(Vec::from_iter(parts.iter().map(|part| self.open(&part.source)))).await;
         for (Part { first, last, source }, opened) in parts.into_iter().zip(opened) {
+            let id = match (&source, &opened) {
+                (_, Ok(Opened::Round(Some(round)))) => Some(round.id),
+                (Source::Span(span), _) => Some(span.last()),
+                _ => None,
+            };
+            self.reached.extend(id.filter(|_| self.skims));
             match (source, opened) {
                 (source, Err(error)) => {
                     if let Some(archive::Error::Unreachable(_)) = error.downcast_ref() {
@@ -195,7 +216,10 @@ impl Scan {
     }
 
     async fn open(&self, source: &Source) -> Result<Opened> {
-        let frames = |bytes: &[u8]| Ok(Opened::Frames(postcard::from_bytes(bytes)?));
+        let frames = |bytes: &[u8]| {
+            let frames = postcard::from_bytes(bytes)?;
+            Ok(Opened::Frames(if self.skims { Vec::new() } else { frames }))
+        };
         let round = |round: Option<Round>| Ok(Opened::Round(round.map(Box::new)));
         match source {
             Source::Frame(frame) => block_in_place(|| frame.entries()).map(Opened::Entries),

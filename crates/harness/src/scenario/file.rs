@@ -243,7 +243,7 @@ impl Scenario {
             lane.faults.contains(&Action::OlderDisk) && lane.targets.iter().any(|it| matches!(it, Aim::Most | Aim::All))
         };
         self.lanes.iter().flat_map(Lane::with_inner).any(takes_back_most)
-            || self.uses(|it| matches!(it, Action::OlderArchive | Action::TotalLoss))
+            || self.uses(|it| matches!(it, Action::TotalLoss))
     }
 
     /// What it adds to each node's configuration.

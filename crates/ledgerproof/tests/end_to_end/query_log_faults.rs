@@ -217,3 +217,35 @@ pub fn assert_has_all(log: &Value, backup: &std::path::Path) -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_is_not_ready_and_status_fails_until_it_has_its_copies_of_the_log() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, &["workers=1"; 3]).await?;
+    let (cluster, node) = (&world.cluster, &world.cluster.nodes[2]);
+    cluster.start()?;
+    cluster.certified(world.chain.history_end()).await?;
+    await_ready(&cluster.clients).await?;
+    let (copies, client) = (node.dir.join("query-log.copies"), &cluster.clients[2]);
+    let count = || fs::read_dir(copies.join("history/000000")).map_or(0, Iterator::count);
+    while count() < 3 {
+        client.post("/v1/sql", &json!({"sql": "SELECT 1"})).await?.ok()?;
+        client.get("/v1/log", &[]).await?.ok()?;
+    }
+    let passes = async || cli(&cluster.manifest, &["status", "--check"]).await.is_ok();
+    node.process.kill();
+    fs::remove_dir_all(&node.dir)?;
+    fs::create_dir(&node.dir)?;
+    fs::write(&copies, "in the way")?;
+    fs::write(copies.with_extension("refill"), "")?;
+    node.process.start()?;
+    let waits_for_the_log = || async {
+        let (reply, status) = (client.get("/readyz", &[]).await?, world.client().get("/v1/status", &[]).await?.ok()?);
+        let is_named = format!("{reply:?}").contains("copies of the query log");
+        require(is_named && status["query_log_under_replicated"] == true, format!("{reply:?}"))
+    };
+    until("all but the log", waits_for_the_log).await?;
+    assert!(!passes().await);
+    fs::remove_file(&copies)?;
+    await_ready(&cluster.clients).await?;
+    until("status to pass", || async { require(passes().await, "not yet") }).await
+}

@@ -1,106 +1,84 @@
-//! One store's copies of the log's objects: a file for each, with a checksum at its end. None is ever deleted.
+//! One store's copies of the log's objects: a file for each, with a checksum at its end.
 
-use crate::room::Gauge;
 use crate::spool::{file_names, unless_absent};
 use bytes::Bytes;
-use futures::TryFutureExt;
-use net::{Call, Routes, durable};
-use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64},
-};
+use net::durable;
+use parking_lot::Mutex;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Keep(pub String, pub Bytes);
+/// A file takes whole blocks of its disk.
+const BLOCK_BYTES: u64 = 4 << 10;
 
-impl Call for Keep {
-    const NAME: &'static str = "query-log/keep-copy";
-    type Reply = Result<(), String>;
-}
+const CHECKSUM_BYTES: usize = 16;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Fetch(pub String);
+const LOCKS: usize = 256;
 
-impl Call for Fetch {
-    const NAME: &'static str = "query-log/fetch-copy";
-    type Reply = Result<Option<Bytes>, String>;
-}
-
-/// Asks for the last parts of the names in a folder.
-#[derive(Serialize, Deserialize)]
-pub(super) struct List {
-    pub folder: String,
-    /// Whether each is read, and left out unless it is whole.
-    pub verifies: bool,
-}
-
-impl Call for List {
-    const NAME: &'static str = "query-log/list-copies";
-    type Reply = Result<Vec<String>, String>;
-}
-
+/// Its methods block, but for [`Self::run`].
 pub(crate) struct Copies {
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// The spool's folder, which is on the same disk.
-    beside: PathBuf,
-    gauge: Gauge,
-    /// Whether this node has met an object that lacked a copy, since it last compared them all.
-    pub(super) are_in_doubt: AtomicBool,
-    /// How many objects this node has put back in the archive.
-    pub(super) mended: AtomicU64,
+    pub beside: PathBuf,
+    /// Of two writes of one file at once, one might fail.
+    writing: [Mutex<()>; LOCKS],
+}
+
+/// The room that a copy of so many bytes takes.
+pub(super) fn room_for(bytes: usize) -> u64 {
+    ((bytes + CHECKSUM_BYTES) as u64).next_multiple_of(BLOCK_BYTES)
+}
+
+/// Whether that is the last part of an object's name or folder. Others are partial files, or an operator's.
+pub(super) fn is_ours(name: &str) -> bool {
+    name.chars().all(|it| it.is_ascii_hexdigit() || it == '-')
 }
 
 impl Copies {
-    pub fn serve(beside: PathBuf, gauge: Gauge, routes: &mut Routes) -> Arc<Self> {
-        let own = Arc::new(Self {
-            dir: beside.with_extension("copies"),
-            beside,
-            gauge,
-            are_in_doubt: false.into(),
-            mended: 0.into(),
-        });
-        let copies = own.clone();
-        routes.handle(move |Keep(name, bytes)| copies.run(move |copies| copies.keep(&name, &bytes)));
-        let copies = own.clone();
-        routes.handle(move |Fetch(name)| copies.run(move |copies| copies.read(&name)));
-        let copies = own.clone();
-        routes.handle(move |list: List| copies.run(move |copies| copies.list(&list)));
-        own
+    pub fn new(beside: PathBuf) -> Arc<Self> {
+        let writing = std::array::from_fn(|_| Mutex::default());
+        Arc::new(Self { dir: beside.with_extension("copies"), beside, writing })
     }
 
-    fn run<T: Send + 'static, F: FnOnce(&Self) -> io::Result<T> + Send + 'static>(
+    pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
-        job: F,
-    ) -> impl Future<Output = Result<T, String>> + use<T, F> {
+        job: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let copies = self.clone();
-        store::blocking(move || job(&copies)).map_err(|error| error.to_string())
+        store::blocking(move || job(&copies)).await
     }
 
-    fn keep(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let space = (self.gauge)(&self.beside)?;
-        if space.free < space.reserve + bytes.len() as u64 {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        let path = self.path(name);
+    /// Returns the room that an earlier copy of that name took.
+    pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<u64> {
+        let (path, _writing) = (self.path(name), self.writing[xxh3_64(name.as_bytes()) as usize % LOCKS].lock());
         path.parent().map(durable::create_dir).transpose()?;
-        durable::write(&path, &[bytes, &checksum(name, bytes)].concat())
+        let replaced = room_of(&path)?;
+        durable::write(&path, &[bytes, &checksum(name, bytes)].concat()).map(|()| replaced)
     }
 
-    fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
+    /// `None` if it is absent or damaged.
+    pub fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
         let file = Bytes::from(unless_absent(fs::read(self.path(name)))?.unwrap_or_default());
         let whole = file.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(name, bytes));
         Ok(whole.map(|(bytes, _)| file.slice_ref(bytes)))
     }
 
-    fn list(&self, List { folder, verifies }: &List) -> io::Result<Vec<String>> {
+    /// Returns the room that it took.
+    pub fn remove(&self, name: &str) -> io::Result<u64> {
+        let room = self.room(name)?;
+        unless_absent(fs::remove_file(self.path(name))).map(|_| room)
+    }
+
+    pub fn room(&self, name: &str) -> io::Result<u64> {
+        room_of(&self.path(name))
+    }
+
+    /// The whole names of what is in a folder, in order.
+    pub fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = unless_absent(file_names(&self.path(folder)))?.unwrap_or_default();
-        let is_whole = |name: &String| matches!(self.read(&format!("{folder}/{name}")), Ok(Some(_)));
-        names.retain(|name| !verifies || is_whole(name));
-        Ok(names)
+        names.sort();
+        Ok(names.iter().filter(|name| is_ours(name)).map(|name| format!("{folder}/{name}")).collect())
     }
 
     /// All names begin with the same part.
@@ -109,6 +87,10 @@ impl Copies {
     }
 }
 
-fn checksum(name: &str, bytes: &[u8]) -> [u8; 16] {
+fn room_of(path: &Path) -> io::Result<u64> {
+    Ok(unless_absent(path.metadata())?.map_or(0, |file| file.len().next_multiple_of(BLOCK_BYTES)))
+}
+
+fn checksum(name: &str, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_128_with_seed(bytes, xxh3_64(name.as_bytes())).to_le_bytes()
 }

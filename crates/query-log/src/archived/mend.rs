@@ -1,17 +1,16 @@
-//! Mends the archive's copies of the log from the stores', and those from the archive's.
+//! When the log's copies are compared and read, and what a check reports.
 
-use super::copies::List;
-use super::{CONCURRENT_CALLS, COPIES, HISTORY, Objects, PIECES, stores};
-use crate::links::{Links, running};
-use crate::round::{Head, Round, RoundId};
+use super::compare::{Findings, Scope, compare};
+use super::{CONCURRENT_ROUNDS, COPIES, Objects};
+use crate::links::running;
+use crate::round::{self, Head, Round, RoundId};
 use crate::scan::Scan;
 use crate::{Loss, QueryLog};
 use anyhow::Result;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{ArchiveReport, Command, NodeName};
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -34,6 +33,8 @@ pub struct Audit {
     pub mended: u64,
     /// Objects that no store would take, so that the archive has the only copy.
     pub only_in_archive: u64,
+    /// Old objects that only the archive has, since they are past the log's share of the disks. They are no fault.
+    pub past_share: u64,
     /// The periods of those that have no whole copy.
     pub unreadable: Vec<Loss>,
     /// Why the check did not end.
@@ -46,13 +47,6 @@ impl Audit {
     }
 }
 
-/// Who has one object.
-#[derive(Default)]
-struct Holders {
-    archive: bool,
-    stores: BTreeSet<NodeName>,
-}
-
 impl QueryLog {
     /// Reads every copy of the archived log, and replaces those that are absent or damaged.
     pub async fn check(&self) -> Audit {
@@ -61,52 +55,72 @@ impl QueryLog {
     }
 
     async fn audit(&self, reads: bool) -> Result<Audit> {
-        let mended = || self.links.copies.mended.load(Relaxed);
+        let (objects, mended) = (&Objects::mending(&self.links), || self.links.upkeep.mended.load(Relaxed));
         let (before, round) = (mended(), self.archive_spools().await?.round);
-        let scan = Scan::open_objects(&Objects::mending(&self.links), &round, if reads { usize::MAX } else { 0 }).await;
+        let mut scan = Scan::open_objects(objects, &round, if reads { usize::MAX } else { 0 }).await;
         // What the comparison puts back besides is in no round.
-        let mended = mended() - before;
-        Ok(Audit { mended, only_in_archive: self.mend(&round, reads).await?, unreadable: scan.losses, error: None })
+        let mut mended = mended() - before;
+        let owed = self.links.ledger.view().record.query_log_owed;
+        let findings = self.compare_all(&round, reads).await?;
+        if scan.is_complete() {
+            mended += self.adopt_strays(&findings.rounds, &mut scan).await?;
+        }
+        self.report_put_back(owed, &findings).await;
+        let Findings { only_in_archive, past_share, .. } = findings;
+        Ok(Audit { mended, only_in_archive, past_share, unreadable: scan.losses, error: None })
     }
 
-    /// `round` is the newest. Unless it `reads`, it only compares names. Returns how many objects no store takes.
-    pub(crate) async fn mend(&self, round: &Round, reads: bool) -> Result<u64> {
-        let (links, objects, mut only_in_archive) = (&*self.links, Objects::mending(&self.links), 0);
-        let mut owed = links.ledger.view().record.query_log_owed;
-        copy_released_rounds(&objects, round.released).await?;
-        for top in [HISTORY, PIECES] {
-            let (folders, silent) = list(links, top, false).await?;
-            owed.take_if(|_| silent >= COPIES);
-            for folder in folders.into_keys() {
-                let (found, silent) = list(links, &folder, reads).await?;
-                let lacking = found.iter().filter(|(_, holders)| !holders.archive).map(|(name, _)| objects.get(name));
-                let put_back = stream::iter(Vec::from_iter(lacking)).buffer_unordered(CONCURRENT_CALLS);
-                let is_all_back = put_back.try_fold(true, async |all, got| Ok(all && got.is_some())).await?;
-                owed.take_if(|_| silent >= COPIES || !is_all_back);
-                for (name, holders) in found {
-                    // A store that is away may have the other copy, and no copy is ever taken back.
-                    if silent == 0 || holders.stores.is_empty() {
-                        match objects.top_up(links, &name, holders.stores).await {
-                            Ok(holders) => only_in_archive += u64::from(holders == 0),
-                            Err(error) if error.is::<archive::Error>() => return Err(error),
-                            // Whoever reads it names the loss.
-                            Err(_) => {}
-                        }
-                    }
-                }
+    /// `round` is the newest. Unless it `reads`, it only compares names.
+    pub(crate) async fn mend(&self, round: &Round, reads: bool) -> Result<()> {
+        let owed = self.links.ledger.view().record.query_log_owed;
+        self.report_put_back(owed, &self.compare_all(round, reads).await?).await;
+        Ok(())
+    }
+
+    async fn compare_all(&self, round: &Round, reads: bool) -> Result<Findings> {
+        copy_released_rounds(&Objects::mending(&self.links), round.released).await?;
+        compare(&self.links, Scope::Everything { reads }).await
+    }
+
+    /// `owed` is from before the comparison.
+    async fn report_put_back(&self, owed: Option<ledger::Revision>, findings: &Findings) {
+        if let Some(since) = owed.filter(|_| !findings.is_archive_owed) {
+            // The log is whole even if the record cannot say so yet. If the ledger has not heard, the first node tries again.
+            self.links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await.ok();
+        }
+    }
+
+    /// Joins the `listed` rounds that a whole `scan` did not come to, and reads them too. Returns how many branches it made.
+    async fn adopt_strays(&self, listed: &BTreeSet<RoundId>, scan: &mut Scan) -> Result<u64> {
+        let (objects, mut adopted) = (&Objects::mending(&self.links), 0);
+        for &id in listed.iter().rev().filter(|id| id.nonce.is_some()) {
+            if !scan.reached.contains(&id)
+                && let Some(stray) = Round::read(objects, id).await?
+                && let Some(head) = round::adopt(&self.links, &stray, &scan.reached).await?
+            {
+                tracing::warn!(name = id.name(), "found rounds of the query log that nothing led to");
+                objects.replicate(head.objects()).await?;
+                let mut branch = Scan::open_objects(objects, &stray, usize::MAX).await;
+                scan.reached.append(&mut branch.reached);
+                scan.losses.append(&mut branch.losses);
+                adopted += 1;
             }
         }
-        if let Some(since) = owed {
-            // The log is whole even if the record cannot say so yet. If the ledger has not heard, the first node tries again.
-            links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await.ok();
-        }
-        let problem = (only_in_archive > 0).then(|| "no store takes a copy of part of the query log".to_owned());
-        links.copies.are_in_doubt.store(problem.is_some(), Relaxed);
-        links.ledger.vitals().set_problem("query log's copies", problem);
-        Ok(only_in_archive)
+        Ok(adopted)
     }
 
-    /// The first node compares the copies after a store has come or gone, or the archive has lost slots. So does any
+    /// Copies what `node` holds to other stores, and says whether some of that would still be lost with it.
+    pub(crate) async fn needs_copies_on(&self, node: &NodeName, round: &Round) -> Result<bool> {
+        let is_owed = || self.links.ledger.view().record.query_log_owed.is_some();
+        if !self.links.ledger.view().nodes.get(node).is_some_and(|it| it.info.roles.store) {
+            return Ok(false);
+        } else if is_owed() {
+            self.mend(round, true).await?;
+        }
+        Ok(is_owed() || compare(&self.links, Scope::Stores { leaving: Some(node) }).await?.needs_leaver)
+    }
+
+    /// The first node compares the copies after a store has come, gone or begun to drain, or the archive has lost slots. So does any
     /// node that has a doubt. It never returns.
     pub(crate) async fn mend_when_due(&self) {
         let (links, mut known) = (&self.links, Vec::new());
@@ -115,7 +129,9 @@ impl QueryLog {
         loop {
             sleep(PAUSE + std::mem::take(&mut took) * PAUSE_FACTOR).await;
             let view = links.ledger.view();
-            let stores = Vec::from_iter(view.nodes.iter().filter(|it| it.info.roles.store).map(|it| it.incarnation));
+            let stores = Vec::from_iter(
+                view.nodes.iter().filter(|it| it.info.roles.store).map(|it| (it.incarnation, it.draining)),
+            );
             let is_first = running(&view).next().is_some_and(|node| node.info.name == *links.name());
             let down = view.nodes.iter().filter(|it| it.info.roles.store && !it.health.up).count();
             // While so many stores are down, a second reading would settle no more than the first.
@@ -128,7 +144,7 @@ impl QueryLog {
                 looked = Instant::now();
                 is_due |= self.has_lost_slots().await.unwrap_or(false);
             }
-            if !is_due && !links.copies.are_in_doubt.load(Relaxed) {
+            if !is_due && !links.upkeep.is_in_doubt.load(Relaxed) {
                 continue;
             }
             // Only a reading tells a copy that is damaged, and will never be put back, from one that did not arrive.
@@ -149,37 +165,12 @@ impl QueryLog {
 
 /// Gives each round of 0.5.0 an object beside its slot, which stores can then copy.
 async fn copy_released_rounds(objects: &Objects, last: u64) -> Result<()> {
-    let mut listed = (String::new(), Vec::new());
-    for id in (1..=last).map(RoundId::in_slot) {
-        let (folder, name) = id.place();
-        if listed.0 != folder {
-            listed = (folder.clone(), objects.archive.list(&folder).await?);
-        }
-        if !listed.1.contains(&name) {
-            Round::read(objects, id).await?;
-        }
+    let ids = Vec::from_iter((1..=last).map(RoundId::in_slot));
+    for some in ids.chunk_by(|a, b| a.place().0 == b.place().0) {
+        let listed = objects.archive.list(&some[0].place().0).await?;
+        let lacking = Vec::from_iter(some.iter().copied().filter(|id| !listed.contains(&id.place().1)));
+        let reads = stream::iter(lacking).map(|id| Round::read(objects, id)).buffer_unordered(CONCURRENT_ROUNDS);
+        reads.map_ok(drop).try_collect::<()>().await?;
     }
     Ok(())
-}
-
-/// Everything that the archive or a store has in `folder`, and how many stores have not answered.
-async fn list(links: &Links, folder: &str, verifies: bool) -> Result<(BTreeMap<String, Holders>, usize)> {
-    let mut found = BTreeMap::<_, Holders>::new();
-    for name in links.archive.list(folder).await? {
-        found.entry(format!("{folder}/{name}")).or_default().archive = true;
-    }
-    let call = &List { folder: folder.into(), verifies };
-    let lists = stores(links, folder).into_iter().map(|store| async move {
-        Some((links.call(&store.name, call, links.timeouts.read).await.flatten().ok()?, store.name))
-    });
-    let lists = Vec::from_iter(join_all(lists).await.into_iter().flatten());
-    let silent = links.ledger.view().nodes.iter().filter(|it| it.info.roles.store).count().saturating_sub(lists.len());
-    for (names, store) in lists {
-        for name in names {
-            found.entry(format!("{folder}/{name}")).or_default().stores.insert(store.clone());
-        }
-    }
-    // Others are partial files, or an operator's.
-    found.retain(|name, _| name[folder.len() + 1..].chars().all(|it| it.is_ascii_hexdigit() || it == '-'));
-    Ok((found, silent))
 }

@@ -1,35 +1,109 @@
 //! The log's lasting objects: rounds and pieces. Each has a name of its own, and a copy in the archive and on two stores.
+//!
+//! A store keeps its `copies` within a `share` of its disk. `placement` picks the stores, for a new object and for one
+//! that a comparison (`compare`) finds short. A store compares as it starts (`refill`), and one node afterwards (`mend`).
 
+mod calls;
+mod compare;
 mod copies;
 mod mend;
+mod placement;
+mod refill;
+mod share;
 
-pub(crate) use copies::Copies;
+pub(crate) use compare::newest_on_stores;
 pub use mend::Audit;
 
 use crate::links::Links;
-use anyhow::{Context, Result};
+use crate::room::Gauge;
+use anyhow::Result;
 use archive::{Archive, Error};
 use bytes::Bytes;
-use copies::{Fetch, Keep};
-use futures::{StreamExt, stream};
+use calls::Fetch;
+use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{NodeInfo, NodeName};
+use net::Routes;
+use placement::Placer;
+use refill::Refill;
+use share::Share;
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// Both have folders, which have the objects.
 pub(crate) const HISTORY: &str = "query-log/history";
 pub(crate) const PIECES: &str = "query-log/pieces";
+const KINDS: [&str; 2] = [HISTORY, PIECES];
 
 /// The stores that keep an object.
 const COPIES: usize = 2;
 
+/// Transfers that are under way at once: of pieces, which may be large, and of rounds.
 const CONCURRENT_CALLS: usize = 8;
+const CONCURRENT_ROUNDS: usize = 32;
 
-/// A store may be silent for a second longer for each of these, since it syncs its copy.
-const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
+/// A time follows it.
+const PAST_SHARE: &str =
+    "the query log has filled its share of the disk, so the archive may have the only copy of entries until";
+
+/// The ways in which the log lacks copies that it should have.
+#[derive(Clone, Copy)]
+pub(crate) enum Problem {
+    NewDisk,
+    Short,
+    Spooled,
+}
+
+impl Problem {
+    fn text(self) -> &'static str {
+        match self {
+            Self::NewDisk => "its disk does not have its copies of the query log yet",
+            Self::Short => "part of the query log lacks its copies on the stores",
+            Self::Spooled => "the query log's newest entries stay in the spools, since too few stores take a copy",
+        }
+    }
+
+    pub fn set(self, links: &Links, holds: bool) {
+        links.ledger.vitals().set_problem(self.text(), holds.then(|| self.text().into()));
+    }
+}
+
+/// Whether a node's `problem` is that the log lacks copies which the stores' shares have room for.
+pub fn is_lack_of_copies(problem: &str) -> bool {
+    [Problem::NewDisk, Problem::Short, Problem::Spooled].iter().any(|it| it.text() == problem)
+}
+
+/// One node's part in keeping the copies.
+pub(crate) struct Upkeep {
+    share: Arc<Share>,
+    refill: parking_lot::Mutex<Refill>,
+    /// Whether this node has met an object that lacked a copy, since it last compared them all.
+    is_in_doubt: AtomicBool,
+    /// How many objects this node has put back in the archive.
+    mended: AtomicU64,
+}
+
+impl Upkeep {
+    /// The copies are kept `beside` the spool's folder.
+    pub fn serve(beside: PathBuf, gauge: Gauge, archive: Archive, routes: &mut Routes) -> Self {
+        let share = Arc::new(Share::open(copies::Copies::new(beside), gauge, archive));
+        calls::serve(&share, routes);
+        let refill = Refill::at_start(&share.copies).into();
+        Self { share, refill, is_in_doubt: false.into(), mended: 0.into() }
+    }
+}
+
+/// What became of new objects. The worst is the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Replication {
+    Done,
+    /// One of them has no whole copy any more.
+    Lost,
+    /// Too few stores took one.
+    Refused,
+}
 
 #[derive(Clone)]
 pub(crate) struct Objects {
@@ -60,17 +134,16 @@ impl Objects {
             (Err(Error::Damaged { .. }), None) => return Ok(None),
             (found, _) => return Ok(found?),
         };
-        let fetch = |store: NodeInfo| async move {
-            links.transfer(&store.name, &Fetch(name.into()), links.timeouts.read).await.flatten().ok()?
+        let fetches = stream::iter(stores(links, name)).map(|it| async move { fetch(links, &it.name, name).await });
+        let Some(bytes) = fetches.buffer_unordered(CONCURRENT_CALLS).filter_map(ready).next().await else {
+            return Ok(None);
         };
-        let replies = stream::iter(stores(links, name)).map(fetch).buffer_unordered(CONCURRENT_CALLS);
-        let Some(bytes) = replies.filter_map(ready).next().await else { return Ok(None) };
         // An archive seldom loses just one.
-        links.copies.are_in_doubt.store(true, Relaxed);
+        links.upkeep.is_in_doubt.store(true, Relaxed);
         match self.archive.put(name, bytes.clone()).await {
             Ok(()) => {
                 tracing::warn!(name, "put an object of the query log back in the archive");
-                links.copies.mended.fetch_add(1, Relaxed);
+                links.upkeep.mended.fetch_add(1, Relaxed);
             }
             Err(error) if self.must_mend => return Err(error.into()),
             Err(_) => {}
@@ -78,34 +151,34 @@ impl Objects {
         Ok(Some(bytes))
     }
 
-    /// Gives new objects their copies on stores. What fails is made up for in the background.
-    pub async fn replicate(&self, names: Vec<String>) {
-        let Some(links) = &self.links else { return };
-        for name in names {
-            if !self.top_up(links, &name, BTreeSet::new()).await.is_ok_and(|holders| holders > 0) {
-                links.copies.are_in_doubt.store(true, Relaxed);
-            }
+    /// Asks the stores that are known as its `holders` first, since they are nearer than the archive.
+    async fn get_from(&self, holders: &BTreeSet<NodeName>, name: &str) -> Result<Option<Bytes>> {
+        if let Some((links, holder)) = self.links.as_ref().zip(holders.first())
+            && let Some(bytes) = fetch(links, holder, name).await
+        {
+            return Ok(Some(bytes));
         }
+        self.get(name).await
     }
 
-    /// Reads an object back, and sends it to stores until enough have it beside `holders`. Returns how many then do.
-    async fn top_up(&self, links: &Links, name: &str, holders: BTreeSet<NodeName>) -> Result<usize> {
-        let (mut have, mut lack): (Vec<_>, Vec<_>) =
-            stores(links, name).into_iter().partition(|store| holders.contains(&store.name));
-        if have.len() >= COPIES || lack.is_empty() {
-            return Ok(have.len());
-        }
-        let keep = Keep(name.into(), self.get(name).await?.with_context(|| format!("{name} has no whole copy"))?);
-        let timeout = links.timeouts.collect + Duration::from_secs(keep.1.len() as u64 / SLOWEST_BYTES_A_SECOND);
-        while have.len() < COPIES && !lack.is_empty() {
-            let is_apart = |store: &NodeInfo| !have.iter().any(|holder| holder.shares_zone_with(store));
-            let store = lack.remove(lack.iter().position(is_apart).unwrap_or(0));
-            if links.transfer(&store.name, &keep, timeout).await.flatten().is_ok() {
-                have.push(store);
-            }
-        }
-        Ok(have.len())
+    /// Reads new objects back, and gives them to two stores. One is enough while no second takes writes.
+    pub async fn replicate(&self, names: Vec<String>) -> Result<Replication> {
+        let Some(links) = &self.links else { return Ok(Replication::Done) };
+        let needed = links.ledger.view().nodes.iter().filter(|node| node.takes_writes()).count().clamp(1, COPIES);
+        let placer = &Placer::new(links, self, true, None);
+        let replicate = |name: String| async move {
+            let Some(placed) = placer.place(&name, &BTreeSet::new()).await? else { return Ok(Replication::Lost) };
+            let is_done = placed.copies + placed.declined >= needed;
+            links.upkeep.is_in_doubt.fetch_or(is_done && placed.is_short, Relaxed);
+            anyhow::Ok(if is_done { Replication::Done } else { Replication::Refused })
+        };
+        let outcomes = stream::iter(names).map(replicate).buffer_unordered(CONCURRENT_CALLS);
+        outcomes.try_fold(Replication::Done, |worst, outcome| ready(Ok(worst.max(outcome)))).await
     }
+}
+
+async fn fetch(links: &Links, store: &NodeName, name: &str) -> Option<Bytes> {
+    links.transfer(store, &Fetch(name.into()), links.timeouts.read).await.flatten().ok()?
 }
 
 /// The stores that are up, in the order in which they are given an object.

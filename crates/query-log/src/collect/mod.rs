@@ -1,5 +1,6 @@
 //! Moves every spool's entries into the archive, in one round. Any node may, and the archive picks the first.
 
+mod copying;
 mod schedule;
 mod survey;
 mod turn;
@@ -7,19 +8,20 @@ mod turn;
 pub(crate) use turn::{Place, Turns};
 
 use crate::account::{Account, Finding};
-use crate::archived::Objects;
+use crate::archived::{Objects, Replication, newest_on_stores};
 use crate::calls::{Read, Release};
 use crate::line::Splitter;
 use crate::piece::{Packer, Piece};
 use crate::round::{self, Books, Head, Round, RoundId};
 use crate::spool::LastRound;
-use crate::stream::StreamId;
+use crate::stream::{MARKS, StreamId};
 use crate::{Entry, Filter, Loss, QueryLog};
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::NodeName;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use survey::Survey;
 use tokio::task::block_in_place;
 
@@ -68,25 +70,32 @@ impl QueryLog {
         self.archive_spools().await.map(drop)
     }
 
-    /// Whether entries that the archive lacks would be lost for good if `node` were removed now.
+    /// Whether entries would be lost for good, or be left in the archive alone, if `node` were removed now.
     pub async fn depends_on(&self, node: &NodeName) -> Result<bool> {
         let round = self.archive_spools().await?.round;
-        let owes_copies = || {
-            let view = self.links.ledger.view();
-            view.record.query_log_owed.is_some() && view.nodes.get(node).is_some_and(|it| it.info.roles.store)
-        };
-        if owes_copies() {
-            self.mend(&round, true).await?;
-        }
-        Ok(owes_copies() || round.books.accounts.depend_on(node))
+        Ok(round.books.accounts.depend_on(node) || self.needs_copies_on(node, &round).await?)
     }
 
     pub(crate) async fn archive_spools(&self) -> Result<Collected> {
         self.write_rounds(self.take_turn().await?).await
     }
 
+    /// A round ends every stream and reads every spool. So after one has failed, the next waits until a write succeeds.
     async fn write_rounds(&self, _turn: turn::Turn<'_>) -> Result<Collected> {
+        if self.has_failed.load(Relaxed) {
+            let probe = format!("{MARKS}/probe");
+            self.links.archive.put(&probe, "[]".into()).await?;
+            self.links.archive.delete(&probe).await.ok();
+        }
+        let collected = self.write_until_first().await;
+        self.has_failed.store(collected.is_err(), Relaxed);
+        collected
+    }
+
+    async fn write_until_first(&self) -> Result<Collected> {
         let (archive, objects, mut attempts) = (&self.links.archive, &Objects::mending(&self.links), 0);
+        // Set once a round has been lost before it had its copies. The spools still have its entries.
+        let mut rereads = false;
         while attempts < ATTEMPTS {
             let mut head = Head::load(objects, self.links.clock.now()).await?;
             let survey = self.survey(&mut head).await?;
@@ -94,11 +103,10 @@ impl QueryLog {
             let is_succeeded =
                 self.links.ledger.is_replaced() && head.round.books.roster.is_foreign_to(&survey.disks());
             ensure!(!is_succeeded, "another cluster has taken over the query log");
-            // No spool has heard of a round whose writer failed at its slot, so no store may have it either.
-            if head.round.id.nonce.is_some() && survey.last_rounds().iter().all(|last| last.id() != head.round.id) {
-                objects.replicate(head.round.objects()).await;
-            }
             let mut pass = Pass::run(self, &head, survey, None).await?;
+            if rereads {
+                pass.read_again().await?;
+            }
             let pieces = std::mem::replace(&mut pass.packer, Packer::new(None)).finish().await?;
             let (old, new) = (&head.round.books, &pass.books);
             let is_new = !pieces.is_empty()
@@ -117,9 +125,19 @@ impl QueryLog {
                 }
                 continue;
             }
+            let replication = copying::replicate_unreleased(objects, &round, &pass.survey).await?;
+            if replication == Replication::Lost && !std::mem::replace(&mut rereads, true) {
+                continue;
+            }
+            // What has been read again is in this round alone.
+            let is_copied = match replication {
+                Replication::Lost if is_new => objects.replicate(round.objects()).await? == Replication::Done,
+                outcome => outcome != Replication::Refused,
+            };
+            rereads = false;
             let (migrating, is_partial) = (pass.survey.migrating(), pass.bytes_read >= ROUND_BYTES);
             let (RoundId { number, nonce }, slot) = (round.id, head.slot() + u64::from(is_new));
-            pass.release(LastRound { number, time: round.time, nonce, slot }).await;
+            pass.release(LastRound { number, time: round.time, nonce, slot }, is_copied).await;
             if !is_partial {
                 return Ok(Collected { round, migrating, is_archived: true });
             }
@@ -127,11 +145,22 @@ impl QueryLog {
         bail!("other nodes keep collecting the query log at the same time")
     }
 
-    /// Also gives `head` the rounds that the spools remember.
+    /// Also gives `head` the rounds that the spools remember. If those lead nowhere, it gets the stores' newest.
     async fn survey(&self, head: &mut Head) -> Result<Survey> {
         let survey = Survey::take(&self.links, &head.round.books.accounts, true).await?;
+        let objects = &Objects::of(&self.links);
+        let is_adrift = match survey.last_rounds().last() {
+            Some(last) => last.number > head.round.id.number && Round::read(objects, last.id()).await?.is_none(),
+            None => true,
+        };
+        if is_adrift
+            && let Some(id) = newest_on_stores(&self.links).await.filter(|id| id.number > head.round.id.number)
+            && let Some(Round { time, id: RoundId { number, nonce }, .. }) = Round::read(objects, id).await?
+        {
+            head.include(objects, LastRound { number, time, nonce, slot: 0 }).await?;
+        }
         for remembered in survey.last_rounds().into_iter().rev() {
-            head.include(&Objects::of(&self.links), remembered).await?;
+            head.include(objects, remembered).await?;
         }
         Ok(survey)
     }
@@ -235,6 +264,19 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
+    /// Takes every line of the copies that it would release, whatever their accounts say.
+    async fn read_again(&mut self) -> Result<()> {
+        for (node, copies) in std::mem::take(&mut self.spent) {
+            for (stream, length) in copies {
+                let mut account = Account::headless(node.clone(), self.began);
+                if self.read_copy(stream, &node, length, &mut account).await? != End::Unread {
+                    self.spent.entry(node.clone()).or_default().push((stream, length));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Takes the sound lines of a copy that follow the archived ones.
     async fn read_copy(
         &mut self,
@@ -287,18 +329,23 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Lets the nodes and the archive forget what `round` has taken over. What this misses, the next round finds again.
-    async fn release(mut self, round: LastRound) {
+    /// Lets the nodes and the archive forget what `round` has taken over, if it `is_copied` to the stores.
+    ///
+    /// What this misses, the next round finds again.
+    async fn release(mut self, round: LastRound, is_copied: bool) {
         let links = &self.log.links;
         let marks = Vec::from_iter(self.survey.streams().into_keys());
         let releases = self.survey.answering.iter().map(|node| {
             let round = self.survey.listings.contains_key(node).then_some(round);
             let (copies, was_read) =
                 (self.spent.remove(node).unwrap_or_default(), round.is_some() && !self.failed.contains(node));
-            let release = Release { round, was_read, copies, marks: marks.clone() };
+            let release = Release { round, was_read, is_copied, copies, marks: marks.clone() };
             async move { links.call(node, &release, links.timeouts.collect).await }
         });
         join_all(Vec::from_iter(releases)).await;
+        if !is_copied {
+            return;
+        }
         let archive = links.archive.clone();
         let deletions = stream::iter(self.survey.marked).for_each_concurrent(survey::CONCURRENT_CALLS, move |name| {
             let archive = archive.clone();

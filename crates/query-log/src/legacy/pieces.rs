@@ -58,7 +58,7 @@ pub(super) async fn move_some(links: &Arc<Links>, store: &dyn Store) -> Result<b
     moved.iter().for_each(|id| _ = state.query_log.pieces.remove(id));
     let pieces = if moved.is_empty() { Vec::new() } else { import.packer.finish().await? };
     let now = || links.clock.now();
-    let books = round::add_from(links, pieces, |books| {
+    let books = round::move_in(links, pieces, |books| {
         books.losses.extend(import.losses.iter().cloned());
         let (began, mut state) = (*books.migration.began.get_or_insert_with(now), state.clone());
         if let Some(losses) = lasting_losses(&state, books, began) {
@@ -127,7 +127,7 @@ pub(super) async fn move_strays(links: &Arc<Links>, store: &dyn Store) -> Result
         }
         let pieces = import.packer.finish().await?;
         if !pieces.is_empty() {
-            round::add_from(links, pieces, |_| {}).await?;
+            round::move_in(links, pieces, |_| {}).await?;
         }
         strays.release(name);
     }

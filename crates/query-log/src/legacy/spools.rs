@@ -57,7 +57,7 @@ pub(super) async fn move_own(links: &Arc<Links>) -> Result<bool> {
         }
     }
     let (pieces, losses, now) = (import.packer.finish().await?, import.losses, || links.clock.now());
-    round::add_from(links, pieces, |books| {
+    round::move_in(links, pieces, |books| {
         books.losses.extend(losses.iter().cloned());
         books.migration.began.get_or_insert_with(now);
         // A second try finds files removed.

@@ -81,7 +81,7 @@ impl Head {
     }
 
     /// This log's rounds from before its `time` are its ancestors, so its own entries are later than theirs.
-    async fn add_branch(&mut self, objects: &Objects, id: RoundId, time: Timestamp) -> Result<()> {
+    pub(super) async fn add_branch(&mut self, objects: &Objects, id: RoundId, time: Timestamp) -> Result<()> {
         let (mut ancestor, mut end) = (Round::default(), id.number.min(self.round.id.number + 1));
         while ancestor.id.number + 1 < end {
             let middle = ancestor.id.number.midpoint(end);
@@ -137,10 +137,7 @@ impl Head {
             false => slots.mend(self.position, content).await.map(Appended::Done),
         };
         match appended {
-            Ok(Appended::Done(_)) => {
-                objects.replicate(round.objects()).await;
-                Ok(true)
-            }
+            Ok(Appended::Done(_)) => Ok(true),
             Ok(Appended::Taken(_)) | Err(Error::Lacks { .. }) => {
                 objects.archive.delete(&round.id.name()).await.ok();
                 Ok(false)

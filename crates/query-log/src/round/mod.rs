@@ -10,19 +10,20 @@ pub(crate) use head::Head;
 
 use crate::Loss;
 use crate::account::Accounts;
-use crate::archived::{HISTORY, Objects};
+use crate::archived::{HISTORY, Objects, Replication};
 use crate::legacy::Migration;
 use crate::links::Links;
 use crate::piece::{Extent, Piece};
 use crate::roster::Roster;
 use crate::starts::Starts;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use archive::{Archive, Entry, Error, Position};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 const SLOTS: &str = "query-log/rounds";
 
@@ -31,6 +32,9 @@ const FORMAT: u8 = 2;
 
 /// So many spans of one level become one of the next.
 const FAN_OUT: usize = 8;
+
+/// How soon stores that have refused an earlier version's entries are asked again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A round has every entry from before it began, less this: an entry's time is taken first, and by another clock.
 const MARGIN: SignedDuration = SignedDuration::from_secs(30);
@@ -119,6 +123,16 @@ impl RoundId {
         <[String; 2]>::from(self.place()).join("/")
     }
 
+    /// The opposite of [`Self::name`].
+    pub fn parse(name: &str) -> Option<Self> {
+        let (folder, name) = name.strip_prefix(HISTORY)?.strip_prefix('/')?.split_once('/')?;
+        let (last, nonce) = match name.split_once('-') {
+            Some((last, nonce)) => (last, Some(u64::from_str_radix(nonce, 16).ok()?)),
+            None => (name, None),
+        };
+        Some(Self { number: format!("{folder}{last}").parse().ok()?, nonce })
+    }
+
     pub fn unreadable(self) -> String {
         format!("round {} of the query log is damaged or absent", self.number)
     }
@@ -171,12 +185,21 @@ impl Round {
                 }
             };
         }
-        match bytes.as_deref().map(<[u8]>::split_first) {
-            None => Ok(None),
-            Some(Some((&FORMAT, rest))) => Ok(Some(postcard::from_bytes(rest)?)),
-            Some(Some((&released::FORMAT, rest))) => Ok(Some(released::decode(rest)?)),
-            Some(_) => bail!("round {} of the query log has a later version's format", id.number),
+        let context = || format!("cannot read round {} of the query log", id.number);
+        bytes.map(|bytes| Self::decode(&bytes).with_context(context)).transpose()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match bytes.split_first() {
+            Some((&FORMAT, rest)) => Ok(postcard::from_bytes(rest)?),
+            Some((&released::FORMAT, rest)) => Ok(released::decode(rest)?),
+            _ => bail!("it has a later version's format"),
         }
+    }
+
+    /// Each round since 0.6.0 ends a span of its successor.
+    pub fn parent(&self) -> RoundId {
+        self.earlier.last().map(Span::last).unwrap_or_default()
     }
 
     /// A round of that number, for a reader that has lost the way to the right one.
@@ -244,32 +267,73 @@ impl Round {
 }
 
 /// Adds pieces that come from no stream, and applies `change` to the books. It writes nothing if nothing is new.
+///
+/// Returns the newest round, which has no copies on stores yet.
 pub(crate) async fn add(
     objects: &Objects,
     pieces: Vec<Piece>,
     now: impl Fn() -> Timestamp,
     change: impl Fn(&mut Books),
-) -> Result<Books> {
+) -> Result<Round> {
     loop {
         let head = Head::load(objects, now()).await?;
         let mut books = head.round.books.clone();
         change(&mut books);
+        if pieces.is_empty() && books == head.round.books {
+            return Ok(head.round);
+        }
         // It has read no spools, so it keeps the last round's time.
         let time = if head.round.id.number == 0 { now() } else { head.round.time };
-        let is_new = !pieces.is_empty() || books != head.round.books;
-        if !is_new || head.append(objects, &head.successor(pieces.clone(), books.clone(), time)).await? {
-            return Ok(books);
+        let round = head.successor(pieces.clone(), books, time);
+        if head.append(objects, &round).await? {
+            return Ok(round);
         }
     }
 }
 
-/// [`add`] for a node of a running cluster.
-pub(crate) async fn add_from(links: &Arc<Links>, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Books> {
+/// [`add`] for a node of a running cluster. The next collector gives the round its copies.
+pub(crate) async fn add_from(links: &Arc<Links>, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Round> {
     let change = |books: &mut Books| {
         books.migration.begin(&links.ledger.view(), links.clock.now());
         change(books);
     };
     add(&Objects::of(links), pieces, || links.clock.now(), change).await
+}
+
+/// [`add_from`] for entries whose source is removed afterwards. It waits until the stores have them.
+pub(crate) async fn move_in(links: &Arc<Links>, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Books> {
+    let (has_entries, round) = (!pieces.is_empty(), add_from(links, pieces, change).await?);
+    while has_entries {
+        match Objects::of(links).replicate(round.objects()).await? {
+            Replication::Done => break,
+            Replication::Lost => bail!("the archive has lost a round that was just written"),
+            Replication::Refused => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+    Ok(round.books)
+}
+
+/// Makes a round that no reader came to a branch of the log, unless it belongs to it after all. Returns the new head.
+///
+/// A lone round whose parent is in the log has lost its slot to another, or is still being written, so it is left out.
+pub(crate) async fn adopt(links: &Arc<Links>, stray: &Round, reached: &BTreeSet<RoundId>) -> Result<Option<Round>> {
+    let (objects, parent) = (&Objects::mending(links), stray.parent());
+    if parent.number == 0 || reached.contains(&parent) {
+        return Ok(None);
+    }
+    loop {
+        let mut head = Head::load(objects, links.clock.now()).await?;
+        if head.round.ancestor(objects, parent.number).await?.is_some_and(|round| round.id == parent)
+            || head.round.includes(objects, stray.id, stray.time).await?
+        {
+            return Ok(None);
+        }
+        head.add_branch(objects, stray.id, stray.time).await?;
+        let round = head.successor(Vec::new(), head.round.books.clone(), head.round.time);
+        if head.append(objects, &round).await? {
+            return Ok(Some(round));
+        }
+    }
 }
 
 /// Names the time since the last round as a possible loss, for a cluster that is restored on `archive`.

@@ -1,5 +1,6 @@
 //! The query log of several nodes, under faults.
 
+mod allowances;
 mod archive_faults;
 mod clocks;
 mod costs;
@@ -12,10 +13,13 @@ mod lens;
 mod losses;
 mod migration;
 mod reading;
+mod refilling;
+mod releasing;
 mod requests;
 mod rig;
 mod room;
 mod second_copies;
+mod shares;
 mod turns;
 mod witnesses;
 mod zones;

@@ -363,6 +363,36 @@ impl Cluster {
         net::durable::write(&self.spool(nth).with_extension("free"), bytes.to_string().as_bytes())
     }
 
+    /// Gives the log's copies that share of a disk.
+    pub fn set_share(&self, nth: usize, bytes: u64) -> std::io::Result<()> {
+        net::durable::write(&self.spool(nth).with_extension("size"), (10 * bytes).to_string().as_bytes())
+    }
+
+    /// Three nodes in three zones, with no other store that could be waited for.
+    pub async fn of_three_stores() -> Result<Self> {
+        let cluster = Self::found(Memory::with_key(KEY), "abc", PATIENT).await?;
+        cluster.ledger.apply(Command::RemoveNode { node: "store".into(), force: true })?;
+        cluster.log(0).collect().await.map(|()| cluster)
+    }
+
+    /// The names of the objects that a store has.
+    pub fn stored(&self, nth: usize) -> BTreeSet<String> {
+        let top = self.spool(nth).with_extension("copies");
+        let name = |path: PathBuf| Some(format!("query-log/{}", path.strip_prefix(&top).ok()?.display()));
+        self.second_copies().into_iter().filter_map(name).collect()
+    }
+
+    /// How many stores have each of the archive's rounds and pieces.
+    pub async fn copy_counts(&self) -> Result<BTreeMap<String, usize>> {
+        let stored = Vec::from_iter((0..self.zones.len()).map(|nth| self.stored(nth)));
+        let names = self.objects().await?.into_iter().filter(|name| !name.starts_with(ROUNDS));
+        Ok(names.map(|name| (name.clone(), stored.iter().filter(|it| it.contains(&name)).count())).collect())
+    }
+
+    pub async fn lose_archive(&self) -> Result<()> {
+        self.objects().await.map(|names| names.iter().for_each(|name| self.archive.remove(name)))
+    }
+
     pub fn take_images(&self, nodes: impl IntoIterator<Item = usize>) -> Result<()> {
         for nth in nodes {
             let image = self.spool(nth).with_extension("image");
@@ -386,10 +416,10 @@ impl Cluster {
 
 pub const ROUNDS: &str = "query-log/rounds";
 
-/// A disk has the room that a file beside its spool names, or else plenty.
+/// A disk has the size and the room that files beside its spool name, or else plenty.
 fn gauge(dir: &Path) -> std::io::Result<Space> {
-    let free = fs::read_to_string(dir.with_extension("free")).map_or(ROOMY_BYTES, |text| text.parse().unwrap());
-    Ok(Space { free, reserve: RESERVE_BYTES })
+    let read = |what| fs::read_to_string(dir.with_extension(what)).map_or(ROOMY_BYTES, |text| text.parse().unwrap());
+    Ok(Space { size: read("size"), free: read("free"), reserve: RESERVE_BYTES })
 }
 
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
@@ -403,6 +433,11 @@ pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
 
 pub const KEEP: Fault = |_| Ok(());
 pub const WIPE: Fault = fs::remove_dir_all;
+/// The store's copies go too.
+pub const NEW_DISK: Fault = |dir| {
+    fs::remove_dir_all(dir.with_extension("copies")).ok();
+    fs::remove_dir_all(dir)
+};
 pub const BACK_TO_IMAGE: Fault = |dir| {
     fs::remove_dir_all(&dir)?;
     fs::rename(dir.with_extension("image"), dir)

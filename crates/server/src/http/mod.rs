@@ -156,6 +156,9 @@ async fn readiness(State(node): App) -> Result<&'static str> {
     if !node.store.is_refilled() {
         return Err(ApiError::unavailable("this node's store does not have its copies yet"));
     }
+    if node.query_log.awaits_copies() {
+        return Err(ApiError::unavailable("this node's store does not have its copies of the query log yet"));
+    }
     status::check_restored(&view)?;
     node.query_log.check_ready().await.map_err(ApiError::unavailable)?;
     if node.query_log.awaits_first_round() {

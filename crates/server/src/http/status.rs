@@ -100,6 +100,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
     let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
     let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
+    let query_log_under_replicated = problems.iter().any(|problem| query_log::is_lack_of_copies(problem));
     problems.extend(setup::zones::warnings(view.nodes.iter().map(|node| &node.info)));
     let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
     let leader = node.ledger.leader().map(|name| name.to_string());
@@ -124,6 +125,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
         lag_blocks: lag(&view),
         provisional_tip: log.linked_end().checked_sub(1),
         under_replicated: inventory.under_replicated,
+        query_log_under_replicated,
         gaps: reported_gaps.sum::<u64>() + (losses.len() + view.unreported_gaps().len()) as u64,
         lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
         first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),

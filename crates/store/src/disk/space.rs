@@ -13,6 +13,7 @@ static CLAIMED: Mutex<BTreeMap<u64, u64>> = Mutex::new(BTreeMap::new());
 
 /// A disk's bytes.
 pub struct Space {
+    pub size: u64,
     pub free: u64,
     /// Those that no copy may take.
     pub reserve: u64,
@@ -21,8 +22,8 @@ pub struct Space {
 impl Space {
     pub fn of(folder: &Path) -> io::Result<Self> {
         let disk = rustix::fs::statvfs(folder)?;
-        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-        Ok(Self { free: disk.f_bavail * disk.f_frsize, reserve })
+        let size = disk.f_blocks * disk.f_frsize;
+        Ok(Self { size, free: disk.f_bavail * disk.f_frsize, reserve: RESERVE_BYTES.min(size / 10) })
     }
 
     /// The bytes that may be written before the reserve is reached.

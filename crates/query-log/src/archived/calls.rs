@@ -1,0 +1,83 @@
+//! The calls about a store's copies, and how it answers each.
+
+use super::Share;
+use super::share::Verdict;
+use bytes::Bytes;
+use net::{Call, Routes};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Keep {
+    pub name: String,
+    pub bytes: Bytes,
+    /// Whether the spools wait for it.
+    pub is_new: bool,
+}
+
+impl Call for Keep {
+    const NAME: &'static str = "query-log/keep-copy";
+    type Reply = Result<Verdict, String>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fetch(pub String);
+
+impl Call for Fetch {
+    const NAME: &'static str = "query-log/fetch-copy";
+    type Reply = Result<Option<Bytes>, String>;
+}
+
+/// Asks for the names in a folder.
+#[derive(Serialize, Deserialize)]
+pub(super) struct List {
+    pub folder: String,
+    /// Whether each is read, and left out unless it is whole.
+    pub verifies: bool,
+}
+
+impl Call for List {
+    const NAME: &'static str = "query-log/list-copies";
+    type Reply = Result<Vec<String>, String>;
+}
+
+/// Says that a comparison which began so long ago has found every object on some store.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AllFit(pub Duration);
+
+impl Call for AllFit {
+    const NAME: &'static str = "query-log/all-fit";
+    type Reply = Result<(), String>;
+}
+
+pub(super) fn serve(own: &Arc<Share>, routes: &mut Routes) {
+    let share = own.clone();
+    routes.handle(move |Keep { name, bytes, is_new }| {
+        // In a task, so that a caller who gives up leaves no step half done.
+        let share = share.clone();
+        let kept = tokio::spawn(async move { share.keep(name, bytes, is_new).await });
+        async { kept.await.unwrap_or_else(|error| Err(error.into())).map_err(|error| format!("{error:#}")) }
+    });
+    let copies = own.copies.clone();
+    routes.handle(move |Fetch(name)| {
+        let copies = copies.clone();
+        async move { copies.run(move |copies| copies.read(&name)).await.map_err(|error| error.to_string()) }
+    });
+    let copies = own.copies.clone();
+    routes.handle(move |List { folder, verifies }| {
+        let copies = copies.clone();
+        async move {
+            let listed = copies.run(move |copies| {
+                let is_whole = |name: &String| !verifies || matches!(copies.read(name), Ok(Some(_)));
+                Ok(copies.list(&folder)?.into_iter().filter(is_whole).collect())
+            });
+            listed.await.map_err(|error| error.to_string())
+        }
+    });
+    let share = own.clone();
+    routes.handle(move |AllFit(ago)| {
+        let share = share.clone();
+        async move { share.forget_dropped(ago).await.map_err(|error| error.to_string()) }
+    });
+}

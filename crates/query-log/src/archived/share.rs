@@ -1,0 +1,221 @@
+//! The log's share of one store's disk. Once that is full, the oldest copies give way to newer ones.
+//!
+//! A copy goes only after the archive's has just been read whole.
+
+use super::copies::{Copies, room_for};
+use super::{CONCURRENT_ROUNDS, HISTORY, KINDS};
+use crate::line;
+use crate::piece::Frame;
+use crate::room::{self, Gauge};
+use crate::round::Round;
+use crate::spool::unless_absent;
+use anyhow::{Result, ensure};
+use archive::{Archive, Error};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use jiff::Timestamp;
+use net::durable;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+/// Has the time of the newest object that found no room.
+const DROPPED_FILE: &str = "past-share";
+
+/// No further copy is read back beside so many bytes.
+const BATCH_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Kept,
+    /// The share is full of newer objects.
+    TooOld,
+    /// It is larger than the whole share.
+    TooLarge,
+}
+
+pub(crate) struct Share {
+    pub copies: Arc<Copies>,
+    gauge: Gauge,
+    archive: Archive,
+    /// The room that the copies take, with those that are being written. It is locked while room is made.
+    usage: tokio::sync::Mutex<u64>,
+    /// The time of the newest object that found no room, and when one last did.
+    dropped: parking_lot::Mutex<Option<(Timestamp, Instant)>>,
+}
+
+struct Old {
+    time: Timestamp,
+    name: String,
+    room: u64,
+    /// `None` if the copy is damaged.
+    bytes: Option<Bytes>,
+}
+
+impl Share {
+    pub fn open(copies: Arc<Copies>, gauge: Gauge, archive: Archive) -> Self {
+        let noted = fs::read(copies.dir.join(DROPPED_FILE)).ok().and_then(|text| line::parse(text.get(1..)?));
+        let dropped = noted.map(|time| (time, Instant::now())).into();
+        Self { copies, gauge, archive, usage: Default::default(), dropped }
+    }
+
+    /// The copy of an object that `is_new` lets the spools go, so it may take the room that they may.
+    pub(super) async fn keep(&self, name: String, bytes: Bytes, is_new: bool) -> Result<Verdict> {
+        let (space, room) = (self.space().await?, room_for(bytes.len()));
+        let (share, mut usage) = (room::share(&space), self.usage.lock().await);
+        let excess = (*usage + room).saturating_sub(share);
+        let time = || time_of(&name, &bytes);
+        if room > share {
+            return self.note_dropped(time()).await.map(|()| Verdict::TooLarge);
+        } else if excess > 0 && !is_new && self.oldest(1).await?.first().is_some_and(|oldest| oldest.time >= time()) {
+            return self.note_dropped(time()).await.map(|()| Verdict::TooOld);
+        }
+        // What was over the share before is left to `trim`.
+        let goal = *usage - excess.min(room);
+        while *usage > goal {
+            self.drop_oldest(&mut usage, goal).await?;
+        }
+        let space = if excess > 0 { self.space().await? } else { space };
+        if is_new {
+            room::check(space, room as usize, true)?
+        } else {
+            room::check_beside_reserve(space, room)?
+        }
+        *usage += room;
+        drop(usage);
+        let written = self.copies.run(move |copies| copies.write(&name, &bytes)).await;
+        if let unused @ 1.. = *written.as_ref().unwrap_or(&room) {
+            let mut usage = self.usage.lock().await;
+            *usage = usage.saturating_sub(unused);
+        }
+        Ok(written.map(|_| Verdict::Kept)?)
+    }
+
+    /// Counts the copies, since an operator may have removed some, and drops what is over the share, as after an upgrade.
+    ///
+    /// Returns how long the count took.
+    pub(super) async fn trim(&self) -> Result<Duration> {
+        let (began, before) = (Instant::now(), *self.usage.lock().await);
+        let counted = self.copies.run(count).await?;
+        let (took, mut usage) = (began.elapsed(), self.usage.lock().await);
+        *usage = (*usage + counted).saturating_sub(before);
+        drop(usage);
+        loop {
+            let (share, mut usage) = (room::share(&self.space().await?), self.usage.lock().await);
+            if *usage <= share {
+                return Ok(took);
+            }
+            self.drop_oldest(&mut usage, share).await?;
+        }
+    }
+
+    /// Entries up to this time may have no copy on any store.
+    pub(super) fn dropped_until(&self) -> Option<Timestamp> {
+        self.dropped.lock().map(|(time, _)| time)
+    }
+
+    /// A comparison that began so long `ago` has found a copy of everything on some store.
+    pub(super) async fn forget_dropped(&self, ago: Duration) -> io::Result<()> {
+        let _usage = self.usage.lock().await;
+        if self.dropped.lock().take_if(|(_, at)| at.elapsed() > ago).is_some() {
+            self.copies.run(|copies| unless_absent(fs::remove_file(copies.dir.join(DROPPED_FILE)))).await?;
+        }
+        Ok(())
+    }
+
+    async fn space(&self) -> io::Result<store::Space> {
+        let gauge = self.gauge;
+        self.copies.run(move |copies| gauge(&copies.beside)).await
+    }
+
+    /// Comes one step nearer to `goal`, or fails.
+    async fn drop_oldest(&self, usage: &mut u64, goal: u64) -> Result<()> {
+        let old = self.oldest((*usage - goal).min(BATCH_BYTES)).await?;
+        ensure!(!old.is_empty(), "the query log's share is taken by copies that are being written");
+        try_join_all(old.iter().map(|it| self.read_back(it))).await?;
+        if let Some(time) = old.iter().filter(|it| it.bytes.is_some()).map(|it| it.time).max() {
+            self.note_dropped(time).await?;
+        }
+        let remove = move |copies: &Copies| old.iter().map(|it| copies.remove(&it.name)).sum::<io::Result<u64>>();
+        *usage = usage.saturating_sub(self.copies.run(remove).await?);
+        Ok(())
+    }
+
+    /// Succeeds once the archive has been seen to have whatever this copy has.
+    async fn read_back(&self, Old { name, bytes, .. }: &Old) -> Result<()> {
+        let Some(bytes) = bytes else { return Ok(()) };
+        if let Ok(None) | Err(Error::Damaged { .. }) = self.archive.get(name).await {
+            self.archive.put(name, bytes.clone()).await?;
+        }
+        ensure!(self.archive.get(name).await?.as_ref() == Some(bytes), "the archive does not keep {name}");
+        Ok(())
+    }
+
+    async fn oldest(&self, room: u64) -> io::Result<Vec<Old>> {
+        self.copies.run(move |copies| oldest(copies, room)).await
+    }
+
+    async fn note_dropped(&self, time: Timestamp) -> Result<()> {
+        let known = self.dropped_until();
+        let time = known.map_or(time, |known| known.max(time));
+        *self.dropped.lock() = Some((time, Instant::now()));
+        if known != Some(time) {
+            let save = move |copies: &Copies| {
+                durable::create_dir(&copies.dir)?;
+                durable::write(&copies.dir.join(DROPPED_FILE), &line::encode(&time))
+            };
+            // On a full disk it must not stand in the way of making room.
+            self.copies.run(save).await.inspect_err(|error| tracing::warn!(%error, "cannot note dropped copies")).ok();
+        }
+        Ok(())
+    }
+}
+
+fn count(copies: &Copies) -> io::Result<u64> {
+    let mut bytes = 0;
+    for kind in KINDS {
+        for folder in copies.list(kind)? {
+            bytes += copies.list(&folder)?.iter().map(|name| copies.room(name)).sum::<io::Result<u64>>()?;
+        }
+    }
+    Ok(bytes)
+}
+
+/// The oldest copies, until they take so much `room` or are as many as are read back at once.
+///
+/// Within a kind, the names are in order of age.
+fn oldest(copies: &Copies, mut room: u64) -> io::Result<Vec<Old>> {
+    let next = |(folders, names): &mut (VecDeque<String>, VecDeque<String>)| loop {
+        if let Some(name) = names.pop_front() {
+            let bytes = copies.read(&name).ok().flatten();
+            let time = bytes.as_ref().map_or(Timestamp::MIN, |bytes| time_of(&name, bytes));
+            return io::Result::Ok(Some(Old { time, room: copies.room(&name)?, name, bytes }));
+        }
+        let Some(folder) = folders.pop_front() else { return Ok(None) };
+        *names = copies.list(&folder)?.into();
+    };
+    let (mut kinds, mut found) = (Vec::new(), Vec::new());
+    for kind in KINDS {
+        let mut rest = (copies.list(kind)?.into(), VecDeque::new());
+        kinds.extend(next(&mut rest)?.map(|first| (first, rest)));
+    }
+    while room > 0 && found.len() < CONCURRENT_ROUNDS {
+        let Some(nth) = (0..kinds.len()).min_by_key(|&nth| kinds[nth].0.time) else { break };
+        let (old, mut rest) = kinds.swap_remove(nth);
+        room = room.saturating_sub(old.room);
+        found.push(old);
+        kinds.extend(next(&mut rest)?.map(|first| (first, rest)));
+    }
+    Ok(found)
+}
+
+/// About the time of an object's newest entry. One that cannot be decoded is the oldest.
+fn time_of(name: &str, bytes: &[u8]) -> Timestamp {
+    let time = match name.starts_with(HISTORY) {
+        true => Round::decode(bytes).ok().map(|round| round.time),
+        false => postcard::from_bytes::<Vec<Frame>>(bytes).ok().and_then(|frames| Some(frames.last()?.last)),
+    };
+    time.unwrap_or(Timestamp::MIN)
+}

@@ -1,0 +1,75 @@
+//! A log that outgrows its share of the disks.
+
+use crate::rig::{Cluster, NEW_DISK, eventually, noise};
+use anyhow::Result;
+use archive::Fault;
+use std::collections::BTreeSet;
+
+const SHARE_BYTES: u64 = 300 << 10;
+
+/// Each has a piece of about 70 KiB.
+async fn with_long_questions(share: u64) -> Result<(Cluster, Vec<String>)> {
+    let (cluster, asked) = (Cluster::of_three_stores().await?, Vec::from_iter((0..16).map(|_| noise(128 << 10))));
+    (0..3).try_for_each(|nth| cluster.set_share(nth, share))?;
+    for question in &asked {
+        cluster.ask_and_archive(question).await?;
+    }
+    Ok((cluster, asked))
+}
+
+fn held(cluster: &Cluster, nth: usize) -> u64 {
+    let top = cluster.spool(nth).with_extension("copies");
+    let own = cluster.second_copies().into_iter().filter(|path| path.starts_with(&top));
+    own.map(|path| path.metadata().map_or(0, |file| file.len())).sum()
+}
+
+/// The copies of each piece, oldest first.
+async fn pieces(cluster: &Cluster) -> Result<Vec<usize>> {
+    let counts = cluster.copy_counts().await?.into_iter();
+    Ok(counts.filter(|(name, _)| name.contains("/pieces/")).map(|(_, copies)| copies).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_oldest_copies_give_way_and_are_not_fetched_again_until_there_is_room() -> Result<()> {
+    let (mut cluster, asked) = with_long_questions(SHARE_BYTES).await?;
+    let audit = cluster.reader().check().await;
+    assert!(audit.is_clean() && audit.past_share > 0, "{audit:?}");
+    let copies = pieces(&cluster).await?;
+    assert!(copies.starts_with(&[0; 4]) && copies.ends_with(&[2; 3]), "{copies:?}");
+    assert!((0..3).all(|nth| held(&cluster, nth) <= SHARE_BYTES));
+    assert!(cluster.summary().await? == (asked, Vec::new()));
+
+    cluster.restart([0], NEW_DISK).await?;
+    (0..3).for_each(|nth| cluster.maintain(nth));
+    eventually("its copies", async || !cluster.log(0).awaits_copies()).await;
+    assert!(pieces(&cluster).await?.ends_with(&[2; 3]));
+    eventually("a word of it", async || cluster.problems(1).contains("has filled its share")).await;
+
+    (0..3).try_for_each(|nth| cluster.set_share(nth, 99 * SHARE_BYTES))?;
+    let is_whole =
+        async || cluster.reader().check().await.is_clean() && (0..3).all(|nth| cluster.problems(nth).is_empty());
+    eventually("no word of it", is_whole).await;
+    assert!(pieces(&cluster).await?.iter().all(|&copies| copies >= 2));
+    Ok(())
+}
+
+/// As after an upgrade, since 0.6.0 had no share.
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_over_the_share_go_only_once_the_archive_is_seen_to_have_them() -> Result<()> {
+    let (mut cluster, _) = with_long_questions(99 * SHARE_BYTES).await?;
+    let before = cluster.stored(1);
+    cluster.objects().await?.iter().filter(|it| it.contains("/pieces/")).for_each(|it| cluster.archive.damage(it));
+    cluster.set_share(1, 0)?;
+    cluster.nodes[&1].archive.set(Fault::Full);
+    cluster.maintain(1);
+    eventually("a failed write", async || cluster.nodes[&1].archive.requests() > 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let long = BTreeSet::from_iter(before.into_iter().filter(|name| name.contains("/pieces/")));
+    assert!(long.is_subset(&cluster.stored(1)));
+    cluster.nodes[&1].archive.set(Fault::None);
+    eventually("no copy", async || cluster.stored(1).is_empty()).await;
+    for name in long {
+        assert!(cluster.archive.archive().get(&name).await?.is_some());
+    }
+    Ok(())
+}
