@@ -129,14 +129,15 @@ impl Objects {
 
     /// `None` if no copy is whole. One that only a store has is put back in the archive, if that takes it.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        let links = match (self.archive.get(name).await, &self.links) {
-            (Ok(None) | Err(Error::Damaged { .. }), Some(links)) => links,
+        let (links, otherwise) = match (self.archive.get(name).await, &self.links) {
+            (Ok(None) | Err(Error::Damaged { .. }), Some(links)) => (links, Ok(None)),
+            (Err(error @ Error::Unreadable { .. }), Some(links)) => (links, Err(error.into())),
             (Err(Error::Damaged { .. }), None) => return Ok(None),
             (found, _) => return Ok(found?),
         };
         let fetches = stream::iter(stores(links, name)).map(|it| async move { fetch(links, &it.name, name).await });
         let Some(bytes) = fetches.buffer_unordered(CONCURRENT_CALLS).filter_map(ready).next().await else {
-            return Ok(None);
+            return otherwise;
         };
         // An archive seldom loses just one.
         links.upkeep.is_in_doubt.store(true, Relaxed);

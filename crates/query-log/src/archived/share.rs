@@ -146,7 +146,7 @@ impl Share {
     /// Succeeds once the archive has been seen to have whatever this copy has.
     async fn read_back(&self, Old { name, bytes, .. }: &Old) -> Result<()> {
         let Some(bytes) = bytes else { return Ok(()) };
-        if let Ok(None) | Err(Error::Damaged { .. }) = self.archive.get(name).await {
+        if let Ok(None) | Err(Error::Damaged { .. } | Error::Unreadable { .. }) = self.archive.get(name).await {
             self.archive.put(name, bytes.clone()).await?;
         }
         ensure!(self.archive.get(name).await?.as_ref() == Some(bytes), "the archive does not keep {name}");

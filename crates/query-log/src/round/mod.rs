@@ -148,10 +148,10 @@ impl RoundId {
     }
 }
 
-/// `None` if it is absent or damaged.
+/// `None` if it cannot be read. Its round then becomes a branch, so nothing is given up if the cause passes.
 async fn read_slot(archive: &Archive, slot: u64) -> Result<Option<Entry>> {
     match archive.log(SLOTS).get(slot).await {
-        Err(Error::Damaged { .. }) => Ok(None),
+        Err(Error::Damaged { .. } | Error::Unreadable { .. }) => Ok(None),
         entry => Ok(entry?),
     }
 }

@@ -225,3 +225,14 @@ async fn a_mark_that_outlives_a_lost_round_names_no_loss_once_that_is_back() -> 
     assert_eq!(cluster.summary().await?, of(&["asked"], &[]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_and_a_round_that_the_archive_keeps_failing_to_serve_stop_no_reading() -> Result<()> {
+    let (cluster, asked) = with_three_rounds().await?;
+    let last = cluster.rounds().await;
+    for name in [cluster.archive.archive().log(ROUNDS).name(last), cluster.round(last - 1).await?] {
+        cluster.archive.withhold(&name, std::io::ErrorKind::Other);
+    }
+    assert!(cluster.summary().await? == (asked, Vec::new()));
+    Ok(())
+}
