@@ -22,7 +22,7 @@ pub enum Ask {
         /// Keeps showing the rate, W and the time left
         #[arg(long)]
         follow: bool,
-        /// Exits 1 if W is stalled, a gap is open or a restore is unfinished
+        /// Exits 1 if W is stalled, a gap is open, a restore is unfinished or the query log lacks copies
         #[arg(long, conflicts_with = "follow")]
         check: bool,
     },

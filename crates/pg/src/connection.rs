@@ -178,7 +178,6 @@ impl Connection {
     }
 
     async fn fail(&mut self, error: Error, request: Option<Arc<str>>) -> Result<()> {
-        let error = self.unless_unlogged(error);
         self.record_failure(request.as_deref(), &error).await;
         if error.is_fatal {
             return Err(error);

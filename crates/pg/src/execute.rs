@@ -174,7 +174,7 @@ impl Connection {
 
     async fn run_query(&mut self, mut query: Ast, params: Vec<Param>, request: &str) -> Result<Started> {
         let zone = self.transaction.settings().zone.clone();
-        self.open_entry(&if zone.is_utc() { request.into() } else { format!("{request} -- in {}", zone.name()) });
+        self.open_entry(&if zone.is_utc() { request.into() } else { format!("{request} -- in {}", zone.name()) })?;
         let (session, has_bound) = self.session(&mut query, Some(&params)).await?;
         let answer = session.run(query, params).await?;
         let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer, zone)?);
@@ -260,7 +260,7 @@ impl Connection {
         let mut cursor = self.cursors.remove(&from).ok_or_else(|| no_cursor(&from))?;
         let left = match (count, cursor.owed.take()) {
             (Some(count), owed) => {
-                self.open_entry(&portal.request);
+                self.open_entry(&portal.request)?;
                 self.begin_answer(cursor.bound).await?;
                 cursor.rows.skip(owed.map_or(0, |(_, left)| left)).await?;
                 count

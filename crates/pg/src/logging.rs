@@ -29,9 +29,11 @@ impl Connection {
     /// Opens the entry of a query before any work on it, so that it has one if this node stops.
     ///
     /// The entry stays with the connection, so that it gets the reason if the statement is interrupted.
-    pub fn open_entry(&mut self, statement: &str) {
-        let request = self.logged(statement);
-        self.answering.insert(request).open();
+    /// It fails if the text is past what its user may add to the log.
+    pub fn open_entry(&mut self, statement: &str) -> Result<()> {
+        let request = self.answering.insert(self.logged(statement));
+        request.open();
+        Ok(request.check().map_err(|error| QueryError::Unavailable(error.to_string()))?)
     }
 
     /// For a statement that has no entry yet, and whose answer can no longer fail.
@@ -47,14 +49,6 @@ impl Connection {
 
     pub fn end_answer(&mut self) {
         self.answering.take().into_iter().for_each(|request| request.end(Ok(())));
-    }
-
-    /// An error can tell as much as an answer, so a statement whose text the log has cut gets only the reason for that.
-    pub fn unless_unlogged(&mut self, error: Error) -> Error {
-        match self.answering.as_mut().map(Request::check) {
-            Some(Err(refusal)) if !error.is_fatal => QueryError::Unavailable(refusal.to_string()).into(),
-            _ => error,
-        }
     }
 
     pub async fn record_failure(&mut self, statement: Option<&str>, error: &Error) {

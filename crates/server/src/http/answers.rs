@@ -133,6 +133,7 @@ impl SqlRequest {
     fn read(self, caller: &Caller, entry: &Entry) -> Result<SqlQuery> {
         let Self { sql, at, period, books_options, format, .. } = self;
         entry.rename(sql.clone());
+        entry.check()?;
         let books = match (self.books, self.books_base64) {
             (Some(text), None) => Some(text.into_bytes()),
             (None, Some(bytes)) => Some(BASE64_STANDARD.decode(bytes).map_err(ApiError::invalid)?),

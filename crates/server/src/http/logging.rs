@@ -101,6 +101,11 @@ impl Entry {
         self.stop_awaiting_body();
     }
 
+    /// Fails if its text is past what its user may add to the log, so that no work is done in vain.
+    pub fn check(&self) -> Result<()> {
+        self.0.lock().request.iter_mut().try_for_each(Request::check).map_err(ApiError::unavailable)
+    }
+
     /// Must succeed before a change is tried. The note is unfinished until the log has the outcome, in case the node stops.
     pub async fn note(&self, node: &Node, user: &str, change: String) -> Result<()> {
         self.rename(change.clone());
