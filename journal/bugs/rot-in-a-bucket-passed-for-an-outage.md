@@ -23,5 +23,7 @@ Each would have made all of history count as lost.
 **Cost.** A read of such an object takes 5 s to fail. In an outage, each failed read makes one more request. A fault that hits some objects for over 5 s causes a needless
 upload, or a new start of the record. A pack that comes right counts again.
 
-**Tests.** `an_object_that_keeps_failing_while_others_are_read_is_damaged`, `an_object_that_fails_briefly_or_is_forbidden_throttled_or_slow_is_not_damaged` and
+[That verdict was later found too strong](passing-failure-passed-for-damage.md), and now only starts repairs that lose nothing.
+
+**Tests.** `an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent`, `an_object_that_fails_briefly_or_is_forbidden_throttled_or_slow_is_not_damaged` and
 `a_pack_that_the_bucket_will_not_serve_is_uploaded_again`.

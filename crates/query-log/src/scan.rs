@@ -173,7 +173,7 @@ impl Scan {
             self.reached.extend(id.filter(|_| self.skims));
             match (source, opened) {
                 (source, Err(error)) => {
-                    if let Some(archive::Error::Unreachable(_)) = error.downcast_ref() {
+                    if error.downcast_ref().is_some_and(archive::Error::may_pass) {
                         self.failure = Some(error.to_string());
                     }
                     let (since, until) = match source {

@@ -140,12 +140,15 @@ fn both_verifiers_judge_an_extension_alike() {
 #[test]
 #[ignore = "needs VERIFIER_PYTHON"]
 fn both_verifiers_warn_of_ether_that_was_taken_for_a_token() {
-    let file = include_bytes!("ether-v2.json");
+    assert_both_warn(include_bytes!("ether-v2.json"), "that take ether's logs for");
+}
+
+fn assert_both_warn(file: &[u8], expected: &str) {
     let keys = Document::parse(file).unwrap().own_keys();
     let (output, ours) = (python(&[file], &keys, &[]), verify(file, &keys).unwrap().verdict(None).warnings);
     assert!(output.status.success());
     for warnings in [String::from_utf8(output.stdout).unwrap(), ours.concat()] {
-        assert!(warnings.contains("that take ether's logs for"), "{warnings}");
+        assert!(warnings.contains(expected), "{warnings}");
     }
 }
 
@@ -173,12 +176,8 @@ fn both_verifiers_know_the_same_chains() {
 #[test]
 #[ignore = "needs VERIFIER_PYTHON"]
 fn both_verifiers_warn_of_polygon_and_its_coin_in_a_certificate_of_0_6() {
-    let file = include_bytes!("polygon-v3.json");
-    let keys = Document::parse(file).unwrap().own_keys();
-    let (output, ours) = (python(&[file], &keys, &[]), verify(file, &keys).unwrap().verdict(None).warnings);
-    assert!(output.status.success());
-    for warnings in [String::from_utf8(output.stdout).unwrap(), ours.concat()] {
-        assert!(warnings.contains("137 is Polygon") && warnings.contains("the native coin's logs for"), "{warnings}");
+    for expected in ["137 is Polygon", "the native coin's logs for"] {
+        assert_both_warn(include_bytes!("polygon-v3.json"), expected);
     }
 }
 
