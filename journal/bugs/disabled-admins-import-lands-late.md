@@ -14,6 +14,21 @@ The sending node also looks at its clock just before it submits.
 
 **Cost.** A query node whose clock is ahead by `revocation_seconds` held off the changes of admins who had signed in, until [nodes compared their clocks](fast-clock-holds-off-admins.md).
 
-**What remains.** A lapse is reported within about half a second. A node that was paused after its last look, and wakes within that time, still commits. A change that was committed while she had access is made, even if it is recorded later.
+**What remained.** A lapse was reported within about half a second. A node that was paused after its last look, and woke within that time, still committed. A change that was committed while she had access is made, even if it is recorded later.
 
 **Test.** `a_change_is_committed_only_while_its_senders_session_is_an_admins`.
+
+## The leader judges the time
+
+A change by an admin who has signed in now has a deadline, which is the end of her access. A leader that gets it later appends a refusal under the same request ID, so an attempt that was applied in time keeps its result.
+Nodes no longer report lapses, and the sender's last look at its clock is gone.
+
+| Option | Against it |
+|---|---|
+| The leader stamps each change with its time | It would have to decode and encode requests of up to 64 MiB |
+| The deadline is a time on the sender's clock | A leader whose clock is ahead would refuse every such change, on every node |
+| **The sender asks for the leader's time, and adds what is left of the access** | One more round trip for these changes |
+
+A pause between the two readings only makes the deadline earlier, and the refusal then says to try again. If the leader changes meanwhile, the difference between the two leaders' clocks counts.
+
+**Test.** `a_request_that_reaches_the_leader_after_its_deadline_is_refused`.

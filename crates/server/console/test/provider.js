@@ -79,6 +79,8 @@ export async function startProvider(redirect) {
     issuer,
     people,
     isDown: false,
+    /** Whether each idle connection times out just as it is used again. */
+    dropsIdleConnections: false,
     stop: () => server.close().closeAllConnections(),
     replaceKey() {
       provider = new Provider(issuer, configuration(people, redirect, (key = newKey())));
@@ -97,7 +99,10 @@ export async function startProvider(redirect) {
       return [...parts, signature.toString("base64url")].join(".");
     },
   };
+  const used = new WeakSet();
   server.on("request", (request, response) => {
+    if (firm.dropsIdleConnections && used.has(request.socket)) return void request.socket.resetAndDestroy();
+    used.add(request.socket);
     // As a gateway answers when nothing is behind it.
     if (firm.isDown) response.writeHead(404).end('{"error": "Not Found"}');
     else if (request.url?.startsWith("/interaction/")) interact(provider, request, response);

@@ -41,7 +41,7 @@ async function atProvider(account) {
 }
 
 /** @type {(account: string, path?: string) => Promise<string>} The token, if there is one. */
-async function signIn(account, path = "/account") {
+async function trySignIn(account, path = "/account") {
   await page.context().clearCookies();
   await user.visit(path);
   await page.evaluate(() => sessionStorage.clear());
@@ -50,6 +50,13 @@ async function signIn(account, path = "/account") {
   await atProvider(account);
   await user.sees(/^Log out$|You are not logged in/);
   return page.evaluate(() => sessionStorage.getItem("token") ?? "");
+}
+
+/** @type {typeof trySignIn} */
+async function signIn(account, path) {
+  const token = await trySignIn(account, path);
+  if (!token) assert.fail(`${account} was not signed in: ${await page.locator(".login").innerText()}`);
+  return token;
 }
 
 /** @type {(token: string, path?: string, method?: string) => Promise<any>} Asks another node than the console's. */
@@ -94,6 +101,12 @@ test("a person signs in, comes back to the page they asked for, and sees only th
   );
 });
 
+test("a sign-in does not fail because the provider closes an idle connection", async (context) => {
+  firm.dropsIdleConnections = true;
+  context.after(() => (firm.dropsIdleConnections = false));
+  assert.equal((await ask(await signIn("ann"))).name, "ann@firm.example");
+});
+
 test("nobody gets in without a group, with an unverified address, or under a user's name", async () => {
   for (const [person, why] of /** @type {const} */ ([
     [{ groups: ["canteen"] }, "is in no group that has access"],
@@ -103,7 +116,7 @@ test("nobody gets in without a group, with an unverified address, or under a use
     [{ groups: ["it"], email_verified: undefined }, "does not say that it has verified the address"],
   ])) {
     firm.people.set("bob", { ...person, groups: [...person.groups] });
-    assert.equal(await signIn("bob"), "");
+    assert.equal(await trySignIn("bob"), "");
     await user.sees(why);
   }
   await page.goto(`${demo.url}/?code=anothers&state=anothers`);
@@ -149,6 +162,19 @@ test("an access token that was signed out is refused, and the program's next is 
     else await fetch(`${demo.url}/v1/logout`, { method: "POST", headers });
     assert.ok(await isRefused(token));
   }
+});
+
+test("an access token that is refused for its age stays signed out when the limit is raised", async () => {
+  const signedAgo = (/** @type {string} */ sub, /** @type {number} */ age) => {
+    const iat = Math.floor(Date.now() / 1000) - age;
+    return firm.signed({ iss: firm.issuer, aud: AUDIENCE, sub, groups: ["north"], iat, exp: iat + 3600 });
+  };
+  const tokens = ["leaves", "ended", "stays"].map((name) => signedAgo(name, 1000));
+  await fetch(`${demo.url}/v1/logout`, { method: "POST", headers: { authorization: `Bearer ${tokens[0]}` } });
+  await assert.rejects(demo.run("sign-in", "end", "ended"), /not_found/);
+  tokens.push(signedAgo("ended", 0));
+  await configure(SETTINGS.replace("= 900", "= 3000"));
+  assert.deepEqual(await Promise.all(tokens.map(isRefused)), [true, true, false, false]);
 });
 
 test("an access token is refused unless it is the provider's, for this cluster, and recent", async () => {

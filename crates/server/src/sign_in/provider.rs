@@ -59,7 +59,9 @@ fn endpoint(text: &str, issuer: &str) -> Result<Url> {
 
 impl Provider {
     pub fn new(issuer: &str) -> Result<Self> {
-        let client = ethereum_rpc::Http::from(endpoint(issuer, issuer)?).client();
+        // A provider may close an idle connection just as it is used again. A code or a refresh token cannot be sent twice.
+        let builder = || reqwest::Client::builder().pool_max_idle_per_host(0);
+        let client = ethereum_rpc::Http::new(endpoint(issuer, issuer)?, builder).client();
         Ok(Self { issuer: issuer.into(), client, fetched: Default::default() })
     }
 
