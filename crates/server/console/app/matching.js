@@ -28,7 +28,14 @@ const linesOf = (lines) =>
   lines.length > 0 && h("span", {}, `${lines.length > 1 ? "Lines" : "Line"} ${lines.join(", ")}`);
 
 /** @type {(row: Unmatched) => HTMLElement} */
-function what({ kind, duplicate_of: original, movement, candidates, without_hash: isGuess, wallet_not_owned: isForeign }) {
+function what({
+  kind,
+  duplicate_of: original,
+  movement,
+  candidates,
+  without_hash: isGuess,
+  wallet_not_owned: isForeign,
+}) {
   const notes = [
     original && `Of line ${original}`,
     MOVEMENTS[movement ?? ""],

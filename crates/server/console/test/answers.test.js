@@ -62,11 +62,12 @@ test("a break leads to its movements and its wallets, and is still there afterwa
   const [[time]] = (await demo.api("sql", JSON.stringify({ sql: "select time from blocks where block = 10" }))).rows;
   assert.match((await user.column(3))[0], new RegExp(`${time.slice(11, 19)} UTC$`));
   assert.deepEqual(await user.column(7), ["7"]);
+  await user.sees("10-0-0-0");
   await user.photograph("movements-of-a-token");
   const exported = (await user.download("Export CSV")).bytes.toString();
   const words = ["statement", "known", "--movements", "--of-token", "KEPT", "--at", "120", "--format", "csv"];
   assert.equal(exported, execFileSync(BINARY, [...words, "--url", demo.url, "--token", demo.token]).toString());
-  assert.ok(exported.endsWith(`,${time},7,7,,,\n`), exported);
+  assert.ok(exported.endsWith(`,${time},7,7,,,,10-0-0-0,\n`), exported);
   await page.goBack();
   await user.follow("Its wallets");
   await user.sees(/^Holdings 1$/);
