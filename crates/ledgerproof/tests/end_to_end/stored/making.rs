@@ -59,7 +59,10 @@ const EVIDENCE: &[(&str, &str)] = &[
     ("statement.json", "certify added --statement --period=FY2025"),
     ("later.json", "certify fund-0001 --since=DIR/evidence/holdings.json"),
     ("books.json", "certify --books=DIR/books.csv --period=FY2025"),
-    ("policy.json", "certify --books=DIR/books.csv --period=FY2025 --places=4 --prices=DIR/prices.csv --threshold=10"),
+    (
+        "policy.json",
+        "certify --books=DIR/books.csv --period=FY2025 --places=4 --prices=DIR/prices.csv --threshold=10 --accept-threshold",
+    ),
     ("transactions.json", "certify --transactions=DIR/transactions.csv --period=FY2025"),
     ("event.json", "prove event EVENT --in=DIR/evidence/holdings.json"),
     ("link.json", "prove link DIR/evidence/holdings.json DIR/evidence/statement.json"),

@@ -166,6 +166,19 @@ fn under_any_rules(mut file: Value) -> Value {
     file
 }
 
+/// Up to 0.6.0 no certificate had the value compared, or needed a threshold to be accepted. Its rows are as they were.
+fn under_second_rules(now: &mut Value, then: &mut Value) {
+    if now["report"]["comparison_version"] != 3 || then["report"]["comparison_version"] == 3 {
+        return;
+    }
+    if let Some(materiality) = now.pointer_mut("/report/answer/reconciliation/materiality") {
+        materiality.as_object_mut().and_then(|it| it.remove("compared_value"));
+        materiality["policy"].as_object_mut().and_then(|it| it.remove("accept_threshold"));
+    }
+    now["report"]["comparison_version"] = 2.into();
+    [now, then].into_iter().for_each(|file| (file["format"], file["signature"]) = (Value::Null, Value::Null));
+}
+
 async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
     let _running = start_nodes(site, manifest, 0)?;
     assert_as_then(site, manifest, then).await?;
@@ -189,7 +202,10 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
     let [chain_key, cluster_key] = [&keys["chain_key"], &keys["cluster_keys"][1]].map(|it| it.as_str().unwrap_or(""));
     fs::create_dir(site.dir.join("again"))?;
     for (name, command) in &then.evidence {
-        ask(site, manifest, &[command.clone(), vec![format!("--out=DIR/again/{name}")]].concat()).await?;
+        let has = |option: &str| command.iter().any(|word| word.starts_with(option));
+        let consent = (has("--threshold") && !has("--accept-threshold")).then(|| "--accept-threshold".into());
+        let more = Vec::from_iter(consent.into_iter().chain([format!("--out=DIR/again/{name}")]));
+        ask(site, manifest, &[command.clone(), more].concat()).await?;
         let [stored, again] = ["evidence", "again"].map(|folder| site.dir.join(folder).join(name));
         for path in [&stored, &again] {
             let verify = ["verify", text(path), "--chain-key", chain_key, "--cluster-key", cluster_key];
@@ -200,6 +216,7 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
             let [stored, again] = [fs::read(stored)?, fs::read(again)?].map(|it| serde_json::from_slice::<Value>(&it));
             let (mut stored, mut again) = (stored?, again?);
             super::without_new_marks(&mut again, &mut stored);
+            under_second_rules(&mut again, &mut stored);
             let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };
             assert_eq!(compared(again), compared(stored), "{name}");
         }
