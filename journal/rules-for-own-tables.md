@@ -22,6 +22,8 @@ A sum of a user's own cells is right in that file's unit, whatever its name says
 | Let SQL work out the sums | A sum that overflows `numeric` would fail a query that never asked for it. Adding digits place by place cannot fail, and takes time in proportion to the text |
 | Put the summary in a header for every answer | A table may have 1,600 columns, and proxies refuse long headers. Only exports use the header, which drops the columns past 3 KiB |
 
+With the sums and the new checks, a query with 100,000 rows of four columns took 3.1 to 3.5 CPU-seconds, against 3.8 to 4.2 in 0.6.0. Those are three runs each of debug builds, on a busy machine.
+
 A title was refused before, but as "2 values under 1 headings". The reader of books finds its header by known headings, which an own table lacks. Taking the first widest row as the header would silently drop a real header above a row with an unquoted comma.
 So the rows' shapes only word the refusal, and a row is passed over only once the user has named it.
 

@@ -22,4 +22,4 @@ An own table is refused for them, or for a format with a scale, until a heading 
 **Test.** `a_scale_in_a_files_name_is_refused_until_it_is_named`, `a_scale_is_told_from_an_ordinary_name`, `a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named`
 and `a_format_that_scales_a_column_of_an_own_table_is_refused_until_its_type_is_stated`.
 
-**Since.** Own tables [are read as their cells stand](../rules-for-own-tables.md#scales), so their two tests here are gone.
+**Since.** Own tables [are read as their cells stand](../rules-for-own-tables.md#scales), so the test of their formats is gone.

@@ -219,6 +219,20 @@ fn the_unit_is_asked_for_only_where_it_tells_a_decimal_comma_from_two_cells() {
     assert_eq!(doubt(&file("1700000000,2026-12-31Z"), None), None);
 }
 
+#[test]
+fn a_scale_is_told_from_an_ordinary_name() {
+    let scaled = "books in thousands.csv|nav_2025-12-31_millions.xlsx|BooksInThousands.csv|nav ($000).csv|nav USD'000.csv|\
+        nav_000s.csv|nav-kUSD.csv|Bestand TEUR.xlsx|in Tsd. EUR.csv|en milliers d'euros.csv|nav €m.csv|nav k€.csv|残高(千円).csv";
+    for name in scaled.split('|') {
+        assert!(import::states_a_scale(name), "{name}");
+    }
+    let ordinary = "Thousand Oaks.csv|Office in Thousand Oaks.csv|over USD 5 million.csv|over 5 million USD.csv|part-000.csv|\
+        fund-k-usd.csv|TUSD.csv|mUSD.csv|10-K 2025.xlsx|over $10,000.csv|top 5k.csv|thousands of rows.csv|Miles.csv|plan_b.csv";
+    for name in ordinary.split('|') {
+        assert!(!import::states_a_scale(name), "{name}");
+    }
+}
+
 /// Judges books of `GOLD` in several wallets against the chain's balance.
 fn judge(file: &BooksFile, chain: u128) -> Result<(), ImportError> {
     let held =
