@@ -252,7 +252,7 @@ impl TableFunctionImpl for IndexFunction {
         }
         let (fields, call) = (call.fields(), Arc::new(call));
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
-        Ok(lazy(Kind::Holdings { end: call.own_end() }, &fields, move || {
+        Ok(lazy(Kind::Holdings, &fields, move || {
             let parts = call.clone().rows(0).try_collect::<Vec<_>>();
             let (parts, width) = (run_on(&call.index.home, parts), call.fields().len());
             async move {

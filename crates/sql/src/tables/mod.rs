@@ -44,8 +44,8 @@ pub enum Kind {
         /// Where the call says that its rows end, so that later blocks cannot change them.
         end: Option<End>,
     },
-    /// One fund's balances, which are made while the query is planned. They are few, and come in one order.
-    Holdings { end: Option<End> },
+    /// One fund's balances at the bound, which are made while the query is planned. They are few, and come in one order.
+    Holdings,
     /// Its rows are few, and come in one order.
     Registry,
 }

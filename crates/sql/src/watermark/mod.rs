@@ -219,7 +219,11 @@ impl<'a> Walk<'a> {
             return Ok(columns.clone());
         }
         let kind = Kind::of(scan);
-        let call = if let Some(Kind::Index { end, .. } | Kind::Holdings { end }) = kind { Some(end) } else { None };
+        let call = match kind {
+            Some(Kind::Index { end, .. }) => Some(end),
+            Some(Kind::Holdings) => Some(None),
+            _ => None,
+        };
         self.calls.extend(call.filter(|_| table != "movements"));
         // `statement` has no block to limit.
         let is_index = call.is_some() && fields.find("block").is_some();

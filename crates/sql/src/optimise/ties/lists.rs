@@ -50,10 +50,7 @@ impl Lists {
         let table = source_as_provider(&scan.source)?;
         Ok(table.is::<Series>()
             || table.is::<MemTable>()
-            || matches!(
-                Kind::of(scan),
-                Some(Kind::Registry | Kind::Holdings { .. } | Kind::Index { is_one_list: true, .. })
-            )
+            || matches!(Kind::of(scan), Some(Kind::Registry | Kind::Holdings | Kind::Index { is_one_list: true, .. }))
             || table.downcast_ref::<CteWorkTable>().is_some_and(|rows| !self.unordered.contains(rows.name())))
     }
 }

@@ -144,7 +144,7 @@ impl Ties {
             LogicalPlan::TableScan(scan) if matches!(Kind::of(scan), Some(Kind::Index { .. })) => Keyed::of_index(plan),
             LogicalPlan::TableScan(scan) if is_scan_of::<Series>(plan) => Keyed::of_series(plan, scan)?,
             // To number the rows of a registry would keep filters from it.
-            LogicalPlan::TableScan(scan) if matches!(Kind::of(scan), Some(Kind::Registry | Kind::Holdings { .. })) => {
+            LogicalPlan::TableScan(scan) if matches!(Kind::of(scan), Some(Kind::Registry | Kind::Holdings)) => {
                 Keyed::by_columns(plan, width, false)
             }
             LogicalPlan::Unnest(step) if lists::is_flat(step) => self.keyed_items(step)?,
