@@ -58,7 +58,7 @@ test("every tab counts the same unexplained events of one token", async () => {
 test("an export says which token and period it is of", async () => {
   await user.visit("/fund?fund=known&tab=movements&after=20&at=30&token=KEPT");
   const { name, bytes } = await user.download("Export CSV");
-  assert.match(bytes.toString(), /; only token 0x(01){20}; from block 21\) \[.*\]\n$/);
+  assert.match(bytes.toString(), /; only token 0x(01){20}; from block 21; final\) \[.*\]\n$/);
   assert.equal(name, "known-KEPT-after-20-30-movements.csv");
   const words = "statement known --movements --of-token KEPT --after 20 --at 30 --format csv".split(" ");
   assert.deepEqual(bytes, execFileSync(BINARY, [...words, "--url", demo.url, "--token", demo.token]));
