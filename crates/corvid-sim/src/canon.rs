@@ -11,6 +11,8 @@ use std::{convert::Infallible, path::Path, sync::Arc};
 
 /// Groups of 64 blocks generated in parallel before they are linked. Their headers take 20 MB.
 const GROUPS_PER_BATCH: u64 = 2048;
+/// Blocks differ a thousandfold in size, so a thread takes few at a time.
+pub const BLOCKS_PER_TASK: usize = 256;
 /// Groups whose headers are kept for requests that start between checkpoints. They take 40 MB.
 const CACHED_GROUPS: usize = 4096;
 /// A history of up to this many blocks has its headers saved, in 670 MB at most, and is then served without hashing.
@@ -31,11 +33,10 @@ impl Canon {
     pub fn open(profile: Profile, dir: &Path) -> Result<Self> {
         let generator = Generator::new(&profile)?;
         let folder = StateFolder::new(dir, identity(&profile, &generator.extra_events)?)?;
-        let _lock = folder.lock()?;
         let secret = [profile.seed, profile.chain_id].map(u64::to_le_bytes);
         // The built-in profiles once lacked `item_flows`. With one key, a cluster of theirs would see two signed histories.
         let context = if profile.item_flows { "corvid checkpoint key v2" } else { "corvid checkpoint key v1" };
-        let canon = Self {
+        Ok(Self {
             key: SigningKey::from_bytes(&blake3::derive_key(context, secret.as_flattened())),
             table: RwLock::new(folder.read_table()?),
             extending: Mutex::default(),
@@ -43,12 +44,24 @@ impl Canon {
             profile,
             generator,
             folder,
-        };
-        if canon.known_end() < canon.profile.history_blocks {
-            canon.extend_to(canon.profile.history_blocks);
-            canon.folder.write_table(&canon.table.read())?;
+        })
+    }
+
+    /// Makes and saves history's checkpoints, unless the folder has them. Any block that is made for that is `seen`.
+    ///
+    /// Gives the end of the blocks that were not made.
+    pub fn prepare(&self, seen: impl Fn(&Block) + Sync) -> Result<Height> {
+        let _lock = self.folder.lock()?;
+        // Another replica may have made them meanwhile.
+        if self.known_end() < self.profile.history_blocks {
+            *self.table.write() = self.folder.read_table()?;
         }
-        Ok(canon)
+        let known_end = self.known_end().min(self.profile.history_blocks);
+        if known_end < self.profile.history_blocks {
+            self.extend_to(self.profile.history_blocks, &seen);
+            self.folder.write_table(&self.table.read())?;
+        }
+        Ok(known_end)
     }
 
     pub fn chain(&self) -> Chain {
@@ -61,7 +74,7 @@ impl Canon {
     }
 
     /// Makes the table cover the blocks below `end`, which follows a checkpoint.
-    fn extend_to(&self, end: Height) {
+    fn extend_to(&self, end: Height, seen: &(dyn Fn(&Block) + Sync)) {
         if self.known_end() >= end {
             return;
         }
@@ -70,8 +83,9 @@ impl Canon {
             && start < end
         {
             let batch = start..end.min(start + GROUPS_PER_BATCH * GROUP);
-            let mut headers: Vec<_> =
-                batch.clone().into_par_iter().map(|height| self.generator.canonical(height).header).collect();
+            let heights = (start as usize..batch.end as usize).into_par_iter().with_max_len(BLOCKS_PER_TASK);
+            let blocks = heights.map(|height| self.generator.canonical(height as u64));
+            let mut headers: Vec<_> = blocks.inspect(seen).map(|block| block.header).collect();
             link(&mut headers, self.parent_of(start));
             if self.saves_header(start)
                 && let Err(error) = self.folder.write_headers(&headers)
@@ -107,7 +121,7 @@ impl Canon {
         if height == 0 {
             B256::ZERO
         } else if corvid::ends_on_checkpoint(height) {
-            self.extend_to(height);
+            self.extend_to(height, &|_| ());
             self.table.read()[(height / GROUP - 1) as usize]
         } else {
             self.header(height).parent

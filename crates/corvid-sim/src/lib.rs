@@ -20,6 +20,7 @@ pub use profile::{Bursts, Mix, Outsized, Profile};
 use anyhow::{Context, Result};
 use canon::Canon;
 use corvid::{B256, Block, Chain, Checkpoint, Height, Millis, Span};
+use rayon::prelude::*;
 use std::{path::Path, sync::Arc};
 
 /// One replica of a profile's chain. Clones are cheap.
@@ -33,6 +34,11 @@ pub struct Simulator {
 impl Simulator {
     /// Opens the chain, which on first use of `state_dir` takes one pass over history on every core.
     pub fn open(profile: Profile, state_dir: impl AsRef<Path>) -> Result<Self> {
+        let simulator = Self::unprepared(profile, state_dir.as_ref())?;
+        simulator.prepare().map(|()| simulator)
+    }
+
+    fn unprepared(profile: Profile, state_dir: impl AsRef<Path>) -> Result<Self> {
         let profile = profile.checked()?;
         let fund_sizes = registry::fund_sizes(&profile)?.into();
         Ok(Self { canon: Arc::new(Canon::open(profile, state_dir.as_ref())?), fund_sizes, endpoint: 0 })
@@ -41,6 +47,12 @@ impl Simulator {
     /// Opens the chain of `demo`, `brightmarsh` or a file. A folder keeps the chain that it was made with, although a
     /// built-in profile has since gained `item_flows`.
     pub fn load(name_or_path: impl AsRef<Path>, state_dir: impl AsRef<Path>) -> Result<Self> {
+        let simulator = Self::load_unprepared(name_or_path, state_dir.as_ref())?;
+        simulator.prepare().map(|()| simulator)
+    }
+
+    /// The same without that pass, which is left to [`Simulator::prepare`] or [`Simulator::read_history`].
+    pub fn load_unprepared(name_or_path: impl AsRef<Path>, state_dir: impl AsRef<Path>) -> Result<Self> {
         let (name, state_dir) = (name_or_path.as_ref(), state_dir.as_ref());
         let profile = Profile::load(name).with_context(|| format!("cannot load the profile {}", name.display()))?;
         let earlier = Profile { item_flows: false, ..profile.clone() };
@@ -48,7 +60,23 @@ impl Simulator {
             && state::StateFolder::new(state_dir, canon::identity(&earlier, &[])?)?
                 .read_table()
                 .is_ok_and(|table| !table.is_empty());
-        Self::open(if is_earlier { earlier } else { profile }, state_dir)
+        Self::unprepared(if is_earlier { earlier } else { profile }, state_dir)
+    }
+
+    /// Makes history's checkpoints, unless the state folder has them.
+    pub fn prepare(&self) -> Result<()> {
+        self.canon.prepare(|_| ()).map(drop)
+    }
+
+    /// Does that too, and in the same pass gives `read` each block of history, in any order and on every core. Only the
+    /// height in its header is sure to be set.
+    pub fn read_history(&self, read: impl Fn(&Block) + Sync) -> Result<()> {
+        let unread = 0..self.canon.prepare(&read)? as usize;
+        unread
+            .into_par_iter()
+            .with_max_len(canon::BLOCKS_PER_TASK)
+            .for_each(|height| read(&self.unhashed_block(height as u64)));
+        Ok(())
     }
 
     /// The replica that a fault's `endpoint` knows by this number. It is 0 unless set.

@@ -215,7 +215,7 @@ struct OracleCommand {
     /// A Corvid profile's name or file.
     #[arg(long)]
     profile: PathBuf,
-    /// The folder that `ledgerproof corvid describe` prepared.
+    /// The chain's state folder. If it has no checkpoints yet, they are made too.
     #[arg(long)]
     dir: PathBuf,
     /// About how many blocks, evenly spread, to keep the answers at. The last of history is always one.
@@ -291,11 +291,12 @@ async fn execute(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Oracle(OracleCommand { profile, dir, marks, wallets, detail, out }) => {
-            let (funds, simulator) = (Funds::read(&dir.join("funds.csv"))?, Simulator::load(profile, &dir)?);
+            let simulator = Simulator::load_unprepared(profile, &dir)?;
+            let funds = Funds::parse(&simulator.funds_csv())?;
             let is_ethereum = simulator.profile().ethereum;
             ensure!(detail == Detail::Full || !is_ethereum, "a chain in Ethereum's format needs a full oracle");
             let grid = Grid::spread(simulator.history_blocks(), marks);
-            Oracle::from_generator(&simulator, funds, grid, detail, wallets).save(&out)
+            Oracle::from_generator(&simulator, funds, grid, detail, wallets)?.save(&out)
         }
     }
 }

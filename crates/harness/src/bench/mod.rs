@@ -157,5 +157,5 @@ async fn sleep(seconds: u64) -> Result<()> {
 pub fn history_oracle(chain: &Chain, marks: u64, wallets: usize) -> Result<Oracle> {
     let simulator = Simulator::load(&chain.profile, &chain.state_dir)?;
     let grid = Grid::spread(simulator.history_blocks(), marks);
-    Ok(Oracle::from_generator(&simulator, chain.funds()?, grid, Detail::Full, wallets))
+    Oracle::from_generator(&simulator, chain.funds()?, grid, Detail::Full, wallets)
 }

@@ -35,9 +35,12 @@ struct Line {
 impl Funds {
     /// Reads a clean funds file.
     pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(&std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?)
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
         let mut funds = Self::default();
-        let mut file = csv::Reader::from_path(path).with_context(|| format!("cannot read {}", path.display()))?;
-        for line in file.deserialize() {
+        for line in csv::Reader::from_reader(text.as_bytes()).deserialize() {
             let line: Line = line?;
             funds.add(&line.fund, &line.wallet, line.from_block.unwrap_or(0), line.to_block)?;
         }

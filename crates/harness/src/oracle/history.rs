@@ -1,6 +1,6 @@
 //! What one owner held at each mark.
 
-use super::{Asset, Detail, fingerprint_of};
+use super::{Asset, fingerprint_of};
 use crate::fingerprint::Fingerprint;
 use dashu_int::IBig;
 use rayon::prelude::*;
@@ -16,14 +16,46 @@ pub(super) struct History {
     sums: BTreeMap<u64, Sum>,
 }
 
+/// What an asset's balance gains at a mark.
+pub(super) type Change = (Asset, u64, IBig);
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Sum {
+pub(super) struct Sum {
     tokens: Fingerprint,
     items: Fingerprint,
     changes: usize,
 }
 
+impl Sum {
+    pub fn of(asset: &Asset, change: IBig) -> Self {
+        let (change, none) = (Fingerprint::of_balance(&asset.token, asset.id.as_ref(), change), Fingerprint::default());
+        let (tokens, items) = if asset.id.is_some() { (none, change) } else { (change, none) };
+        Self { tokens, items, changes: 1 }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        *self = Self {
+            tokens: self.tokens + other.tokens,
+            items: self.items + other.items,
+            changes: self.changes + other.changes,
+        };
+    }
+}
+
 impl History {
+    /// The changes may come in any order.
+    pub fn new(mut changes: Vec<Change>, sums: BTreeMap<u64, Sum>) -> Self {
+        changes.par_sort_unstable_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
+        let mut balances = BTreeMap::<_, Vec<(u64, IBig)>>::new();
+        for (asset, mark, change) in changes {
+            let history = balances.entry(asset).or_insert_with(|| Vec::with_capacity(1));
+            let balance = change + history.last().map_or(&IBig::ZERO, |(_, balance)| balance);
+            history.pop_if(|last| last.0 == mark);
+            history.push((mark, balance));
+        }
+        Self { balances, sums }
+    }
+
     /// Those that are not zero.
     pub fn balances(&self, block: u64) -> impl Iterator<Item = (&Asset, &IBig)> {
         self.balances.iter().filter_map(move |(asset, history)| {
@@ -43,38 +75,5 @@ impl History {
     pub fn drop_items(&mut self) {
         self.balances.retain(|asset, _| asset.id.is_none());
         self.sums.values_mut().for_each(|sum| sum.items = Fingerprint::default());
-    }
-}
-
-/// Collects a [`History`] from changes in any order.
-#[derive(Default)]
-pub(super) struct Changes {
-    balances: foldhash::HashMap<(Asset, u64), IBig>,
-    sums: BTreeMap<u64, Sum>,
-}
-
-impl Changes {
-    pub fn add(&mut self, detail: Detail, mark: u64, asset: &Asset, change: IBig) {
-        match detail {
-            Detail::Full => *self.balances.entry((asset.clone(), mark)).or_default() += change,
-            Detail::Brief => {
-                let sum = self.sums.entry(mark).or_default();
-                let kind = if asset.id.is_some() { &mut sum.items } else { &mut sum.tokens };
-                *kind = *kind + Fingerprint::of_balance(&asset.token, asset.id.as_ref(), change);
-                sum.changes += 1;
-            }
-        }
-    }
-
-    pub fn finish(self) -> History {
-        let mut changes: Vec<_> = self.balances.into_iter().collect();
-        changes.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let mut balances = BTreeMap::<_, Vec<_>>::new();
-        for ((asset, mark), change) in changes {
-            let history = balances.entry(asset).or_insert_with(|| Vec::with_capacity(1));
-            let balance = change + history.last().map_or(&IBig::ZERO, |(_, balance)| balance);
-            history.push((mark, balance));
-        }
-        History { balances, sums: self.sums }
     }
 }

@@ -3,6 +3,7 @@
 mod funds;
 mod history;
 mod items;
+mod part;
 mod read;
 mod sample;
 mod tally;

@@ -1,15 +1,19 @@
 //! The two ways to read the chain into an oracle.
 
+use super::funds::Address;
 use super::tally::{Event, Tally};
 use super::{Detail, Funds, Grid, Oracle};
 use crate::rpc::{Block, Log, Position, Rpc};
 use anyhow::{Result, ensure};
 use corvid_sim::Simulator;
+use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 /// Blocks in one JSON-RPC call: at the tip's density, about 40 MB of JSON.
 const BLOCKS_PER_CALL: u64 = 16;
@@ -45,51 +49,88 @@ impl Oracle {
     }
 
     /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
-    /// Its sample is drawn from all accounts alike, and has up to so many `wallets`.
-    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid, detail: Detail, wallets: usize) -> Self {
-        let accounts = simulator.accounts() as usize;
-        let in_no_fund =
-            |rank: usize| Some(simulator.account(rank as u64)).filter(|it| !funds.wallets.contains_key(it));
-        // Every leg of a sampled wallet is kept, and the busiest have too many in the histories that need a brief oracle.
-        let busiest =
-            (0..accounts).filter_map(in_no_fund).take(if detail == Detail::Full { BUSIEST_WALLETS } else { 0 });
-        let ranks = rand::seq::index::sample(&mut StdRng::seed_from_u64(0), accounts, accounts.min(2 * wallets));
-        let wallets = Vec::from_iter(busiest.chain(ranks.into_iter().filter_map(in_no_fund)).take(wallets));
-
-        let (mut tally, as_indexed) = (Tally::new(funds, grid, detail), simulator.as_indexed());
-        wallets.into_iter().for_each(|wallet| tally.sampler.follow_wallet(wallet));
-        let drawn = rand::seq::index::sample(
-            &mut StdRng::seed_from_u64(0),
-            grid.through as usize,
-            SAMPLED_BLOCKS.min(grid.through as usize),
-        );
-        let single = |height| simulator.blocks(corvid::Span::single(height)).map(&as_indexed);
-        let drawn = drawn.into_vec().into_par_iter().map(|height| height as u64);
-        let drawn: Vec<_> = match detail {
-            Detail::Full => drawn.flat_map_iter(single).map(|(_, block)| block).collect(),
-            Detail::Brief => drawn.map(|height| simulator.unhashed_block(height)).collect(),
-        };
-        for block in drawn {
-            events(&block)
-                .filter(|event| event.parties().is_some())
-                .take(SAMPLED_TRANSFERS)
-                .for_each(|it| tally.sampler.follow_transaction(it.tx_hash.try_into().expect("a hash has 32 bytes")));
+    ///
+    /// Its sample is drawn from all accounts alike, and has up to so many `wallets`. A brief oracle is made in the same
+    /// pass as the chain's checkpoints, if those are still to be made.
+    pub fn from_generator(
+        simulator: &Simulator,
+        funds: Funds,
+        grid: Grid,
+        detail: Detail,
+        wallets: usize,
+    ) -> Result<Self> {
+        let wallets = draw_wallets(simulator, &funds, detail, wallets);
+        let mut tally = Tally::new(funds, grid, detail);
+        tally.wallets = wallets;
+        if detail == Detail::Brief {
+            tally.transactions = draw_transactions(grid, |height| simulator.unhashed_block(height));
+            let progress = Progress::new(simulator.profile().history_events);
+            simulator.read_history(|block| {
+                tally.add_block(block.header.height, [0; 32], events(block));
+                progress.add(block.counts.iter().copied().map(u64::from).sum());
+            })?;
+            let mut oracle = tally.finish();
+            // A block's hash is known only once all before it are linked.
+            oracle.marks.par_iter_mut().for_each(|(&height, mark)| mark.hash = simulator.checkpoint(height).hash.0);
+            return Ok(oracle);
         }
-        pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| match detail {
-            Detail::Full => {
-                let blocks = simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1));
-                for (hash, block) in blocks.map(&as_indexed) {
-                    tally.add_block(block.header.height, hash.0, events(&block));
-                }
-            }
-            // Hashing a block costs more than making it, and only a mark's hash is kept.
-            Detail::Brief => heights.for_each(|height| {
-                let hashed = (grid.mark_from(height) == Some(height)).then(|| single(height).next()).flatten();
-                let hash = hashed.map_or([0; 32], |(hash, _)| hash.0);
-                tally.add_block(height, hash, events(&simulator.unhashed_block(height)));
-            }),
+        simulator.prepare()?;
+        let as_indexed = simulator.as_indexed();
+        let blocks = |heights: RangeInclusive<u64>| {
+            simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)).map(&as_indexed)
+        };
+        tally.transactions =
+            draw_transactions(grid, |height| blocks(height..=height).next().expect("it is one block").1);
+        pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
+            blocks(heights).for_each(|(hash, block)| tally.add_block(block.header.height, hash.0, events(&block)));
         });
-        tally.finish()
+        Ok(tally.finish())
+    }
+}
+
+fn draw_wallets(simulator: &Simulator, funds: &Funds, detail: Detail, count: usize) -> HashSet<Address> {
+    let accounts = simulator.accounts() as usize;
+    let in_no_fund = |rank: usize| Some(simulator.account(rank as u64)).filter(|it| !funds.wallets.contains_key(it));
+    // Every leg of a sampled wallet is kept, and the busiest have too many in the histories that need a brief oracle.
+    let busiest = (0..accounts).filter_map(in_no_fund).take(if detail == Detail::Full { BUSIEST_WALLETS } else { 0 });
+    let ranks = rand::seq::index::sample(&mut StdRng::seed_from_u64(0), accounts, accounts.min(2 * count));
+    busiest.chain(ranks.into_iter().filter_map(in_no_fund)).take(count).collect()
+}
+
+fn draw_transactions(grid: Grid, block: impl Fn(u64) -> corvid::Block + Sync) -> HashSet<[u8; 32]> {
+    let blocks = grid.through as usize;
+    let heights = rand::seq::index::sample(&mut StdRng::seed_from_u64(0), blocks, SAMPLED_BLOCKS.min(blocks));
+    let hashes = |height| {
+        let block = block(height as u64);
+        let transfers = events(&block).filter(|event| event.parties().is_some()).take(SAMPLED_TRANSFERS);
+        Vec::from_iter(transfers.map(|event| <[u8; 32]>::try_from(event.tx_hash).expect("a hash has 32 bytes")))
+    };
+    heights.into_vec().into_par_iter().flat_map_iter(hashes).collect()
+}
+
+/// Says how far a long pass has come, after each billion events.
+struct Progress {
+    began: Instant,
+    events: u64,
+    done: AtomicU64,
+}
+
+impl Progress {
+    fn new(events: u64) -> Self {
+        Self { began: Instant::now(), events, done: 0.into() }
+    }
+
+    fn add(&self, events: u64) {
+        const STEP: u64 = 1_000_000_000;
+        let done = self.done.fetch_add(events, Relaxed) + events;
+        if done % STEP < events {
+            let (seconds, left) = (self.began.elapsed().as_secs_f64(), self.events.saturating_sub(done) as f64);
+            eprintln!(
+                "{} billion events read in {seconds:.0} s; about {:.0} s are left",
+                done / STEP,
+                seconds * left / done as f64
+            );
+        }
     }
 }
 

@@ -1,15 +1,9 @@
 //! Wallets of no fund and transactions, drawn at random before history is read.
 
-use super::Asset;
 use super::funds::Address;
-use super::tally::Event;
 use super::wallet::{Leg, Wallet};
 use crate::digest::Digest;
-use crate::fingerprint::Fingerprint;
-use crate::lists::Side;
-use dashu_int::UBig;
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -27,54 +21,15 @@ pub(super) struct Sample {
     pub transactions: BTreeMap<String, Digest>,
 }
 
-#[derive(Default)]
-pub(super) struct Sampler {
-    wallets: HashMap<Address, Mutex<Vec<Leg>>>,
-    transactions: HashMap<[u8; 32], Mutex<Digest>>,
-}
-
-impl Sampler {
-    pub fn follow_wallet(&mut self, wallet: Address) {
-        self.wallets.insert(wallet, Mutex::default());
-    }
-
-    pub fn follow_transaction(&mut self, hash: [u8; 32]) {
-        self.transactions.insert(hash, Mutex::default());
-    }
-
-    /// The digest of the transaction's events, if it is followed.
-    pub fn transaction(&self, hash: &[u8]) -> Option<&Mutex<Digest>> {
-        self.transactions.get(hash)
-    }
-
-    pub fn follows(&self, wallet: &Address) -> bool {
-        self.wallets.contains_key(wallet)
-    }
-
-    pub fn add(&self, event: &Event<'_>, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) {
-        let sides: &[_] = if sender == recipient {
-            &[(sender, Side::Internal)]
-        } else {
-            &[(sender, Side::Out), (recipient, Side::In)]
-        };
-        for &(wallet, side) in sides {
-            let Some(legs) = self.wallets.get(wallet) else { continue };
-            let row = event.leg_digest([sender, recipient], asset, amount);
-            let amount = Fingerprint::of(&asset.token, asset.id.as_ref(), amount);
-            legs.lock().push(Leg { position: event.position, asset: asset.clone(), side, amount, row });
-        }
-    }
-
-    pub fn finish(self) -> Sample {
-        let wallets = self.wallets.into_iter().map(|(wallet, legs)| (wallet, legs.into_inner()));
-        let wallets = Vec::from_iter(wallets.filter(|(_, legs)| legs.len() >= LEAST_LEGS));
-        let hex = const_hex::encode_prefixed::<&[u8]>;
-        Sample {
-            wallets: wallets
-                .into_par_iter()
-                .map(|(it, legs)| (const_hex::encode_prefixed(it), Wallet::new(legs)))
+impl Sample {
+    pub fn new(legs: HashMap<Address, Vec<Leg>>, transactions: HashMap<[u8; 32], Digest>) -> Self {
+        let wallets = Vec::from_iter(legs.into_iter().filter(|(_, legs)| legs.len() >= LEAST_LEGS)).into_par_iter();
+        Self {
+            wallets: wallets.map(|(wallet, legs)| (const_hex::encode_prefixed(wallet), Wallet::new(legs))).collect(),
+            transactions: transactions
+                .into_iter()
+                .map(|(hash, digest)| (const_hex::encode_prefixed(hash), digest))
                 .collect(),
-            transactions: self.transactions.iter().map(|(hash, digest)| (hex(hash), *digest.lock())).collect(),
         }
     }
 }

@@ -1,15 +1,18 @@
 //! The oracle's own decoding and arithmetic: from raw events to totals and balance changes.
 
-use super::funds::{Address, Funds};
-use super::history::Changes;
-use super::sample::Sampler;
+use super::funds::{Address, Funds, Ownership};
+use super::history::Sum;
+use super::part::Part;
+use super::wallet::Leg;
 use super::{Asset, Detail, Grid, Mark, Oracle};
 use crate::digest::{Digest, Row};
+use crate::fingerprint::Fingerprint;
+use crate::lists::Side;
 use crate::rpc::Position;
 use dashu_int::{IBig, UBig};
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
 
 /// The Keccak-256 hash of `Transfer(address,address,uint256)`.
 pub const TRANSFER_TOPIC: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
@@ -68,7 +71,7 @@ impl Event<'_> {
     }
 
     /// The same for any asset. An item's row ends with its ID.
-    pub fn leg_digest(&self, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) -> Digest {
+    fn leg_digest(&self, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) -> Digest {
         let mut row = Row::default();
         self.start_row(&mut row).bytes(sender).bytes(recipient);
         for number in [amount].into_iter().chain(&asset.id) {
@@ -88,45 +91,48 @@ pub(super) struct Tally {
     funds: Funds,
     grid: Grid,
     detail: Detail,
-    marks: Mutex<BTreeMap<u64, Mark>>,
-    changes: Vec<Mutex<Changes>>,
-    /// It must be told what to follow before any block is added.
-    pub sampler: Sampler,
+    /// The sample, which must be drawn before any block is added.
+    pub wallets: HashSet<Address>,
+    pub transactions: HashSet<[u8; 32]>,
+    /// One for each of rayon's threads, so that none waits for another.
+    parts: Vec<Mutex<Part>>,
 }
 
 impl Tally {
     pub fn new(funds: Funds, grid: Grid, detail: Detail) -> Self {
-        let changes = funds.owners.iter().map(|_| Mutex::default()).collect();
-        Self { funds, grid, detail, marks: Mutex::default(), changes, sampler: Sampler::default() }
+        let parts = (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect();
+        Self { funds, grid, detail, wallets: HashSet::default(), transactions: HashSet::default(), parts }
     }
 
     pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
+        let part = &mut *self.parts[rayon::current_thread_index().unwrap_or(0)].lock();
         let (mut block, mut row) = (Mark::default(), Row::default());
-        let (mut tx_index, mut followed) = (None, None);
+        let (mut tx_index, mut sampled) = (None, None);
         for event in events {
             self.count(&mut block.events, || event.digest(&mut row));
             if tx_index.replace(event.position.tx_index) != Some(event.position.tx_index) {
-                followed = self.sampler.transaction(event.tx_hash);
+                sampled = self.transactions.get(event.tx_hash);
             }
-            followed.inspect(|digest| digest.lock().add(event.digest(&mut row)));
+            sampled.inspect(|&&hash| part.transactions.entry(hash).or_default().add(event.digest(&mut row)));
             if let Some((sender, recipient)) = event.parties() {
                 self.count(&mut block.transfers, || event.transfer_digest(sender, recipient, &mut row));
                 let amount = event.amount();
-                self.transfer(&event, [sender, recipient], &Asset { token: *event.contract, id: None }, &amount);
+                self.transfer(part, &event, [sender, recipient], &Asset { token: *event.contract, id: None }, &amount);
                 block.amount += amount;
             } else if self.wants_items_of(&event)
                 && let Some(moved) = event.item_transfer()
             {
                 for (asset, amount) in &moved.items {
-                    self.transfer(&event, [moved.sender, moved.recipient], asset, amount);
+                    self.transfer(part, &event, [moved.sender, moved.recipient], asset, amount);
                 }
             }
         }
-        let count = block.events.rows.to_be_bytes();
-        block.blocks.push(row.number(&height.to_be_bytes()).bytes(&hash).number(&count).number(&count));
+        if self.detail == Detail::Full {
+            let count = block.events.rows.to_be_bytes();
+            block.blocks.push(row.number(&height.to_be_bytes()).bytes(&hash).number(&count).number(&count));
+        }
         let at = self.grid.mark_from(height).expect("only blocks of the grid are read");
-        let mut marks = self.marks.lock();
-        let mark = marks.entry(at).or_default();
+        let mark = part.marks.entry(at).or_default();
         mark.add(&block);
         if at == height {
             mark.hash = hash;
@@ -142,43 +148,46 @@ impl Tally {
 
     /// Every event that moves items has four topics, and its parties are among them.
     fn wants_items_of(&self, event: &Event<'_>) -> bool {
-        let is_known = |wallet| self.funds.wallets.contains_key(wallet) || self.sampler.follows(wallet);
+        let is_known = |wallet| self.funds.wallets.contains_key(wallet) || self.wallets.contains(wallet);
         event.topics.len() == 4 && event.topics.iter().filter_map(address).any(is_known)
     }
 
-    fn transfer(&self, event: &Event<'_>, [sender, recipient]: [&Address; 2], asset: &Asset, amount: &UBig) {
-        let height = event.position.block;
-        self.sampler.add(event, [sender, recipient], asset, amount);
-        self.credit(recipient, asset, height, || IBig::from(amount.clone()));
-        self.credit(sender, asset, height, || -IBig::from(amount.clone()));
+    fn transfer(&self, part: &mut Part, event: &Event<'_>, parties: [&Address; 2], asset: &Asset, amount: &UBig) {
+        let ([sender, recipient], position) = (parties, event.position);
+        self.credit(part, recipient, asset, position.block, || IBig::from(amount.clone()));
+        self.credit(part, sender, asset, position.block, || -IBig::from(amount.clone()));
+        let sides: &[_] = if sender == recipient {
+            &[(sender, Side::Internal)]
+        } else {
+            &[(sender, Side::Out), (recipient, Side::In)]
+        };
+        for &(wallet, side) in sides.iter().filter(|(wallet, _)| self.wallets.contains(*wallet)) {
+            let row = event.leg_digest(parties, asset, amount);
+            let amount = Fingerprint::of(&asset.token, asset.id.as_ref(), amount);
+            part.legs.entry(*wallet).or_default().push(Leg { position, asset: asset.clone(), side, amount, row });
+        }
     }
 
     /// A wallet brings its whole balance when it joins a fund and takes it along when it leaves, so each transfer
     /// counts for an owner from the later of its block and the joining, until the leaving.
-    fn credit(&self, wallet: &Address, asset: &Asset, height: u64, amount: impl Fn() -> IBig) {
-        for ownership in self.funds.wallets.get(wallet).into_iter().flatten() {
-            if ownership.to.is_some_and(|to| to <= height) {
+    fn credit(&self, part: &mut Part, wallet: &Address, asset: &Asset, height: u64, amount: impl Fn() -> IBig) {
+        for &Ownership { owner, from, to } in self.funds.wallets.get(wallet).into_iter().flatten() {
+            if to.is_some_and(|to| to <= height) {
                 continue;
             }
-            let mut changes = self.changes[ownership.owner].lock();
-            if let Some(mark) = self.grid.mark_from(height.max(ownership.from)) {
-                changes.add(self.detail, mark, asset, amount());
-            }
-            if let Some(mark) = ownership.to.and_then(|to| self.grid.mark_from(to)) {
-                changes.add(self.detail, mark, asset, -amount());
+            let gained = self.grid.mark_from(height.max(from)).map(|mark| (mark, amount()));
+            let lost = to.and_then(|to| self.grid.mark_from(to)).map(|mark| (mark, -amount()));
+            for (mark, change) in gained.into_iter().chain(lost) {
+                match self.detail {
+                    Detail::Full => part.changes.entry(owner).or_default().push((asset.clone(), mark, change)),
+                    Detail::Brief => part.sums.entry((owner, mark)).or_default().add(Sum::of(asset, change)),
+                }
             }
         }
     }
 
     pub fn finish(self) -> Oracle {
-        let mut marks = self.marks.into_inner();
-        let mut running = Mark::default();
-        for mark in marks.values_mut() {
-            running.add(mark);
-            *mark = Mark { hash: mark.hash, ..running.clone() };
-        }
-        let mut balances: Vec<_> = self.changes.into_par_iter().map(|owner| owner.into_inner().finish()).collect();
-        let owners = self.funds.owners.into_iter().map(|(name, owner)| (name, std::mem::take(&mut balances[owner])));
-        Oracle { grid: self.grid, detail: self.detail, marks, owners: owners.collect(), sample: self.sampler.finish() }
+        let whole = self.parts.into_par_iter().map(Mutex::into_inner).reduce(Part::default, Part::plus);
+        whole.into_oracle(self.funds, self.grid, self.detail)
     }
 }

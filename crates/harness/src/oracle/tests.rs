@@ -23,7 +23,7 @@ pub(crate) fn small_oracle(every: u64) -> Oracle {
     funds.add("alpha", &wallet(1), 0, None).unwrap();
     funds.add("beta", &wallet(2), 10, Some(20)).unwrap();
     let mut tally = Tally::new(funds, Grid { through: 255, every }, Detail::Full);
-    tally.sampler.follow_wallet([1; 20]);
+    tally.wallets.insert([1; 20]);
     let transfer = const_hex::decode_to_array(TRANSFER_TOPIC).unwrap();
     let amount = |amount: u8| [vec![0; 31], vec![amount]].concat();
     let logs = [
@@ -157,7 +157,7 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
     let simulator = corvid_sim::Simulator::open(corvid_sim::Profile::parse(profile)?, dir.path())?;
     std::fs::write(dir.path().join("funds.csv"), simulator.funds_csv())?;
     let (funds, grid) = (Funds::read(&dir.path().join("funds.csv"))?, Grid::every_block(639));
-    let direct = Oracle::from_generator(&simulator, funds.clone(), grid, Detail::Full, 20_000);
+    let direct = Oracle::from_generator(&simulator, funds.clone(), grid, Detail::Full, 20_000)?;
     assert!(direct.holdings(direct.largest_owner().unwrap(), 639).unwrap().count() > 0);
     agrees_in_brief(&simulator, &funds);
 
@@ -172,8 +172,8 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
 
 fn agrees_in_brief(simulator: &corvid_sim::Simulator, funds: &Funds) {
     let grid = Grid { through: 639, every: 101 };
-    let mut oracles =
-        [Detail::Full, Detail::Brief].map(|it| Oracle::from_generator(simulator, funds.clone(), grid, it, 20_000));
+    let mut oracles = [Detail::Full, Detail::Brief]
+        .map(|it| Oracle::from_generator(simulator, funds.clone(), grid, it, 20_000).unwrap());
     assert!(oracles[0].sample == oracles[1].sample);
     assert_eq!(oracles[1].expect(&Subject::Events { from: 0 }, 639), None);
     let answers = |oracle: &Oracle| {
@@ -186,6 +186,66 @@ fn agrees_in_brief(simulator: &corvid_sim::Simulator, funds: &Funds) {
     oracles.iter_mut().for_each(Oracle::drop_items);
     assert_eq!(answers(&oracles[0]), answers(&oracles[1]));
     assert_ne!(whole, answers(&oracles[1]));
+}
+
+const DENSE: &str =
+    "history_blocks = 640\nhistory_events = 100_000\nevents_per_account = 100\nfunds = 40\nitem_flows = true\n";
+
+/// An oracle that so many threads make of a chain whose folder is `dir`.
+fn made_by(threads: usize, dir: &Path, detail: Detail) -> Result<Oracle> {
+    let simulator = corvid_sim::Simulator::load_unprepared(dir.join("profile.toml"), dir)?;
+    let (funds, grid) = (Funds::parse(&simulator.funds_csv())?, Grid { through: 639, every: 101 });
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+    pool.install(|| Oracle::from_generator(&simulator, funds, grid, detail, 200))
+}
+
+fn folder_of(profile: &str) -> Result<tempfile::TempDir> {
+    let dir = tempfile::tempdir()?;
+    std::fs::write(dir.path().join("profile.toml"), profile)?;
+    Ok(dir)
+}
+
+#[test]
+fn parts_give_exactly_what_one_pass_gives_and_make_the_same_checkpoints() -> Result<()> {
+    let [prepared, new] = [folder_of(DENSE)?, folder_of(DENSE)?];
+    corvid_sim::Simulator::load(prepared.path().join("profile.toml"), &prepared)?;
+    for detail in [Detail::Brief, Detail::Full] {
+        let whole = made_by(1, prepared.path(), detail)?;
+        assert!(whole.sampled_wallets().len() > 100 && whole.sampled_transactions().len() > 100);
+        assert!(made_by(7, new.path(), detail)? == whole, "{detail:?}");
+        let [theirs, ours] = [&prepared, &new].map(|dir| std::fs::read(dir.path().join("checkpoints.bin")));
+        assert_eq!(theirs?, ours?);
+    }
+    Ok(())
+}
+
+#[test]
+fn one_amount_that_is_wrong_by_one_shows_in_just_the_answers_that_have_it() -> Result<()> {
+    let plain = folder_of(DENSE)?;
+    let funds = corvid_sim::Simulator::load_unprepared(plain.path().join("profile.toml"), &plain)?.funds_csv();
+    let owned = funds.lines().find_map(|line| line.strip_prefix("fund-0002,")?.strip_suffix(",0,")).unwrap();
+    let sampled = made_by(3, plain.path(), Detail::Brief)?.sampled_wallets().remove(0);
+    let with_amount = |amount: u64| {
+        let dir = folder_of(&format!("{DENSE}extra_events = 'extra.jsonl'"))?;
+        let topics = [TRANSFER_TOPIC, owned, &sampled].map(|topic| format!("0x{:0>64}", &topic[2..]));
+        let event = serde_json::json!({"block": 400, "address": wallet(7), "topics": topics, "data": format!("0x{amount:064x}")});
+        std::fs::write(dir.path().join("extra.jsonl"), event.to_string())?;
+        made_by(3, dir.path(), Detail::Brief)
+    };
+    let (right, wrong) = (with_amount(5)?, with_amount(6)?);
+    let differs =
+        |subject: &Subject, block| right.expect(subject, block).unwrap() != wrong.expect(subject, block).unwrap();
+    for subject in [
+        Subject::Holdings { owner: "fund-0002".into() },
+        Subject::Wallet { wallet: sampled.clone() },
+        Subject::Statement { wallet: sampled.clone(), from: 303 },
+        Subject::Movements { wallet: sampled.clone(), from: 303 },
+        Subject::TransferSum { from: 0 },
+    ] {
+        assert_eq!([302, 403, 639].map(|block| differs(&subject, block)), [false, true, true], "{subject:?}");
+    }
+    assert!(!differs(&Subject::Holdings { owner: "fund-0001".into() }, 639));
+    Ok(())
 }
 
 #[test]
