@@ -106,18 +106,30 @@ def materiality(case: Case) -> Verdicts:
         }
         small = sum(map(abs, values["immaterial"] + values["rounding"]))
         agrees = not counts.keys() & BREAKS and small < entry.ask["threshold"]
-        return differ(stated, totals) or differ({"agrees": reply["agrees"]}, {"agrees": agrees})
+        said = {"agrees": reply["agrees"], "value": Fraction(reply["materiality"]["compared_value"])}
+        return differ(stated, totals) or differ(said, {"agrees": agrees, "value": _compared_value(entry, fund)})
 
     for entry in case.history.answers("assess"):
         yield entry, case.judge_fund(entry, entry.reply["funds_version"], judge)
 
 
+def _files(entry: Entry) -> Iterator[list[dict[str, str]]]:
+    """The rows of the books, of the prices and of the excluded tokens."""
+    return (list(csv.DictReader(entry.ask["form"].get(it, "").splitlines())) for it in ("books", "prices", "exclude"))
+
+
+def _compared_value(entry: Entry, fund: Fund) -> Fraction:
+    books, priced, excluded = _files(entry)
+    decimals, counted = entry.ask["note"]["decimals"], [it for it in priced if {"token": it["token"]} not in excluded]
+    prices = {Asset(it["token"]): Fraction(it["price"]) / 10 ** decimals[it["token"]] for it in counted}
+    sides = {Asset.of(row): int(row["amount"]) for row in books}, fund.holdings(entry.reply["block"])
+    return Fraction(max(sum(price * max(side.get(asset, 0), 0) for asset, price in prices.items()) for side in sides))
+
+
 def _assessed(entry: Entry, fund: Fund) -> list[tuple[Asset, int, str, Fraction | None]]:
-    """Each difference, with its class and its value."""
+    """Each difference, with its class and its value. None is planted in a negative balance."""
     ask, assessed = entry.ask, []
-    books, priced, excluded = (
-        list(csv.DictReader(ask["form"].get(name, "").splitlines())) for name in ("books", "prices", "exclude")
-    )
+    books, priced, excluded = _files(entry)
     prices = {row["token"]: Fraction(row["price"]) for row in priced}
     for row in fund.breaks({Asset.of(row): int(row["amount"]) for row in books}, entry.reply["block"]):
         token, difference = row["token"], int(row["difference"])

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { BINARY } from "./demo.js";
-import { LARGE, OTHER, SOLD, STAYS, books, demo, page, reconcile, user } from "./known.js";
+import { JOINS, LARGE, OTHER, SOLD, STAYS, books, demo, page, reconcile, user } from "./known.js";
 
 /** @type {(table: string) => Promise<string[]>} */
 const rowsOf = (table) => page.getByRole("region", { name: table, exact: true }).locator("tbody tr").allTextContents();
@@ -73,6 +73,7 @@ test("small and excluded differences are set aside in sight, and an unpriced one
   await page.getByLabel("Threshold").fill("1000");
   await user.press("Reconcile");
   await user.sees("1 break");
+  await user.sees("all that was compared is worth 11,253.75. The threshold is 1,000.00.");
   assert.match((await rowsOf("breaks")).join(), /SOLD.*No priceUnpriced/);
   assert.match((await rowsOf("differences set aside")).join(), /^knownKEPT.*750\.25Immaterial.*Rounding.*Rounding/);
   await user.photograph("materiality");
@@ -98,6 +99,35 @@ test("small differences that just reach the threshold are no agreement", async (
   await page.getByLabel("Threshold").fill("0.8");
   await user.press("Reconcile");
   await user.sees("they are worth 0.80. So the books do not agree.");
+});
+
+test("a threshold above a tenth of the value compared must be accepted", async () => {
+  await reconcile("fund,token,amount\nknown,KEPT,7.7\nknown,SOLD,2.5", "/reconcile?at=20");
+  await page.getByText("Rounding and materiality").click();
+  await choose("Prices file", "token,price\nKEPT,1");
+  await page.getByLabel("Threshold").fill("1000");
+  await user.press("Reconcile");
+  await user.sees("or accept it (under “Accept over a tenth of the value”)");
+  await page.getByLabel("Accept over a tenth of the value").check();
+  await user.press("Reconcile");
+  await user.sees("The user accepted a threshold");
+  assert.equal((await certified()).reconciliation.materiality.compared_value, "7.7");
+  await user.press("Compare exactly");
+});
+
+test("books that name wallets are compared by wallet, unless those are added up", async () => {
+  const rows = [`wide,BIG,${STAYS},${2n * LARGE}`, `wide,BIG,${JOINS},${4n * LARGE}`];
+  await reconcile(["fund,token,wallet,amount", ...rows].join("\n"), "/reconcile?at=55");
+  await user.sees("Compared wallet by wallet: 1 fund.");
+  await user.sees("The books agree with the chain");
+  await reconcile(`fund,token,wallet,amount\nwide,BIG,${STAYS},${6n * LARGE}`, "/reconcile?at=55");
+  await user.sees("2 breaks");
+  assert.match((await rowsOf("breaks")).join(), new RegExp(`Only on the chain ${JOINS}`));
+  await page.getByLabel("Add up the wallets").check();
+  await user.press("Reconcile");
+  await user.sees("Funds whose wallets were added up: 1.");
+  assert.deepEqual((await certified()).reconciliation.named_wallets, { funds: ["wide"], summed: true });
+  await page.getByLabel("Add up the wallets").uncheck();
 });
 
 test("the screen has every warning of its certificate, that of netted rows too", async () => {

@@ -27,7 +27,7 @@ fn transfers(fund: u64) -> String {
     let mut random = StdRng::seed_from_u64(fund);
     let most = if fund.is_multiple_of(2) { 90_000 * WHOLE } else { 9 * WHOLE };
     let mut events =
-        String::from_iter([0, 1].map(|nth| event(110, CASH, [0xeeee, 0xa000 + 2 * fund + nth], 30 * most)));
+        String::from_iter([0, 1].map(|nth| event(110, CASH, [0xeeee, 0xa000 + 2 * fund + nth], 10 * most)));
     for block in (170..440).step_by(30) {
         let mut amounts = Vec::from_iter((0..random.random_range(1..4)).map(|_| random.random_range(-most / 2..most)));
         amounts.extend(random.random_bool(0.3).then_some(-amounts[0]));
