@@ -6,7 +6,6 @@ pub use wallets::use_wallets;
 
 use crate::parts::Asked;
 use crate::reconcile::MAX_BREAKS;
-use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
     AsOf, Holdings, HoldingsError, Marks, Movement, MovementKind, Subject, Warnings, long_work, times, unbounded,
@@ -23,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use store::blocking;
 use tokio::sync::Semaphore;
-use wallets::Moved;
+use wallets::{Closing, Moved};
 
 /// What a row of the books takes, with its share of the matching.
 pub const ENTRY_BYTES: usize = 320;
@@ -111,47 +110,46 @@ impl Holdings {
 
         let breaks = Arc::<AtomicUsize>::default();
         let cores = &Semaphore::new(runtime::cores());
-        let of_fund =
-            |(fund, subject, legs, sheets, holds): (&String, _, Vec<Leg>, Vec<(Address, Sheet)>, Arc<[_]>)| {
-                let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
-                let (memory, breaks) = (memory.clone(), breaks.clone());
-                let make_room = move |more: usize| match breaks.fetch_add(more, Relaxed) + more > MAX_BREAKS {
-                    true => Err(too_many("breaks")),
-                    false => charge(&memory, more * BREAK_BYTES, "breaks"),
-                };
-                let compared = async move {
-                    let held = self.holdings(as_of, subject).await?;
-                    let rows = legs.len() + question.entries[&fund].len();
-                    let work = move || {
-                        let mut closing =
-                            HashMap::from_iter(held.holdings.iter().map(|it| ((it.asset(), None), it.amount)));
-                        for (wallet, sheet) in &sheets {
-                            closing.extend(sheet.rows(&tokens).map(|it| ((it.asset(), Some(*wallet)), it.amount)));
-                        }
-                        let mut seen = Vec::new();
-                        let facts = |asset: Asset, wallet| {
-                            seen.push(asset.token);
-                            let (label, closing) =
-                                (tokens.label(asset, Marks::default()), closing.get(&(asset, wallet)).copied());
-                            Facts {
-                                symbol: label.symbol,
-                                decimals: label.decimals,
-                                closing: unbounded(closing.unwrap_or_default()),
-                            }
-                        };
-                        let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);
-                        let sides = Sides { fund: &fund, owns, entries: &question.entries[&fund], legs };
-                        Ok::<_, HoldingsError>((
-                            compare(sides, (&question.terms, &question.valuation), facts, make_room)?,
-                            seen,
-                            held.warnings,
-                        ))
-                    };
-                    let _core = cores.acquire().await;
-                    long_work(rows, work).await
-                };
-                compared.boxed()
+        let of_fund = |(fund, subject, legs, sheets, holds): (&String, _, Vec<Leg>, Closing, Arc<[_]>)| {
+            let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
+            let (memory, breaks) = (memory.clone(), breaks.clone());
+            let make_room = move |more: usize| match breaks.fetch_add(more, Relaxed) + more > MAX_BREAKS {
+                true => Err(too_many("breaks")),
+                false => charge(&memory, more * BREAK_BYTES, "breaks"),
             };
+            let compared = async move {
+                let held = self.holdings(as_of, subject).await?;
+                let rows = legs.len() + question.entries[&fund].len();
+                let work = move || {
+                    let mut closing =
+                        HashMap::from_iter(held.holdings.iter().map(|it| ((it.asset(), None), it.amount)));
+                    for (wallet, sheet) in &sheets {
+                        closing.extend(sheet.rows(&tokens).map(|it| ((it.asset(), Some(*wallet)), it.amount)));
+                    }
+                    let mut seen = Vec::new();
+                    let facts = |asset: Asset, wallet| {
+                        seen.push(asset.token);
+                        let (label, closing) =
+                            (tokens.label(asset, Marks::default()), closing.get(&(asset, wallet)).copied());
+                        Facts {
+                            symbol: label.symbol,
+                            decimals: label.decimals,
+                            closing: unbounded(closing.unwrap_or_default()),
+                        }
+                    };
+                    let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);
+                    let sides = Sides { fund: &fund, owns, entries: &question.entries[&fund], legs };
+                    Ok::<_, HoldingsError>((
+                        compare(sides, (&question.terms, &question.valuation), facts, make_room)?,
+                        seen,
+                        held.warnings,
+                    ))
+                };
+                let _core = cores.acquire().await;
+                long_work(rows, work).await
+            };
+            compared.boxed()
+        };
         let mut each = stream::iter(sides.map(of_fund).collect_vec()).buffered(FUNDS_AT_ONCE);
         let (mut all, mut seen, mut warnings) =
             (Compared::default(), HashSet::<Address>::default(), Warnings::default());

@@ -43,6 +43,9 @@ pub fn use_wallets(
     Ok(named.unless_empty())
 }
 
+/// What each of a fund's wallets holds at the end of the period.
+pub(super) type Closing = Vec<(Address, Sheet)>;
+
 /// A fund's movement, with its sender and recipient if it is a transfer.
 pub(super) type Moved = (Leg, Option<[Address; 2]>);
 
@@ -70,7 +73,7 @@ impl Holdings {
         (funds, question): (&[Asked], &TransactionsQuestion),
         (legs, near): (&mut [Vec<Leg>], Span),
         memory: &Account,
-    ) -> Result<Vec<Vec<(Address, Sheet)>>, HoldingsError> {
+    ) -> Result<Vec<Closing>, HoldingsError> {
         let (mut owned, mut edges, last) = (Vec::new(), Vec::<(usize, Address, Height, Direction)>::new(), as_of.block);
         for (nth, _) in question.entries.keys().enumerate().filter(|(_, fund)| question.is_by_wallet(fund)) {
             for stake in funds[nth].definition.stakes.iter() {

@@ -40,6 +40,16 @@ function fileControls() {
   };
 }
 
+/** @type {(controls: ReturnType<typeof fileControls>) => Params} How the file is to be read. */
+const readingOf = ({ unit, ignored, skipped, exact, summed, sheet }) => ({
+  unit: unit.value,
+  ignore_columns: ignored.value,
+  ignore_text: skipped.value,
+  exact_digits: exact.checked,
+  sum_wallets: summed.checked,
+  sheet: sheet.value,
+});
+
 /**
  * The latest file and breaks of each kind of comparison, which are there again when the user comes back from a break's events.
  * @type {Record<string, ReturnType<typeof fileControls> & { token: string | null, fund?: string, compared?: Compared<any> }>}
@@ -109,12 +119,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     at: bound.asked().at,
     period: bound.asked().period,
     ...(hasPeriod && matching()),
-    unit: unit.value,
-    ignore_columns: ignored.value,
-    ignore_text: skipped.value,
-    exact_digits: exact.checked,
-    sum_wallets: own.summed.checked,
-    sheet: sheet.value,
+    ...readingOf(own),
     ...policy.asked(),
   });
   const result = h("div", {}, empty(help));
