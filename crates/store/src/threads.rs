@@ -1,33 +1,61 @@
 //! Keeping heavy work out of the way of the threads that carry heartbeats, Raft and look-ups.
 
 use runtime::Pool;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::LazyLock;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 /// As that of backfill. Such a thread gets a tenth of a core that another wants.
 const BACKGROUND_NICENESS: i32 = 10;
 
 static BACKGROUND: LazyLock<Pool> = LazyLock::new(|| Pool::new("background", BACKGROUND_NICENESS, Pool::MANY_THREADS));
 
+/// Many scans wait at once, but only one for each core computes. Dozens of nice threads would together outweigh a look-up's.
+static SCAN_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(runtime::cores()));
+
+#[derive(Clone, Copy, PartialEq)]
+enum Background {
+    Upkeep,
+    Scan,
+}
+
 tokio::task_local! {
-    static IS_BACKGROUND: ();
+    static KIND: Background;
 }
 
 /// What `work` gives to [`blocking`], its reads from this node's disk among it, gives way to all other work.
 pub async fn in_background<T>(work: impl Future<Output = T>) -> T {
-    IS_BACKGROUND.scope((), work).await
+    KIND.scope(KIND.try_get().unwrap_or(Background::Upkeep), work).await
 }
 
-/// The same for work that also computes between its reads, and so gets a thread. The caller must bound how much of it runs at once.
+/// The same for a scan, which also computes between its reads, and so gets a thread. The caller must bound how many are under way.
 pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     let home = Handle::current();
-    in_background(blocking(move || home.block_on(in_background(work)))).await
+    let scan = move || {
+        let mut work = pin!(KIND.scope(Background::Scan, work));
+        home.block_on(poll_fn(|context| with_scan_permit(|| work.as_mut().poll(context))))
+    };
+    in_background(uncounted(scan)).await
 }
 
-/// Runs work that waits for the disk, or takes long, away from the async threads.
+/// The thread itself waits. A future could be given the last permit while its scan waits for one to poll it.
+fn with_scan_permit<T>(work: impl FnOnce() -> T) -> T {
+    let _permit = futures::executor::block_on(tokio::task::unconstrained(SCAN_PERMITS.acquire()));
+    work()
+}
+
+/// Runs work that takes long away from the async threads.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let task = match IS_BACKGROUND.try_get() {
-        Ok(()) => BACKGROUND.spawn(work),
+    let is_scan = KIND.try_get().is_ok_and(|kind| kind == Background::Scan);
+    uncounted(move || if is_scan { with_scan_permit(work) } else { work() }).await
+}
+
+/// As [`blocking`], for work that mostly waits. It takes no permit, so a slow disk holds up no scan that computes.
+pub(crate) async fn uncounted<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let task = match KIND.try_get() {
+        Ok(_) => BACKGROUND.spawn(work),
         Err(_) => tokio::task::spawn_blocking(work),
     };
     match task.await {
@@ -35,5 +63,37 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and will drop this task too.
         Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::{Arc, Barrier};
+    use std::time::Duration;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn all_scans_may_wait_at_once_but_only_one_for_each_core_computes() {
+        static COMPUTING: AtomicUsize = AtomicUsize::new(0);
+        static MOST: AtomicUsize = AtomicUsize::new(0);
+        let compute = || {
+            MOST.fetch_max(COMPUTING.fetch_add(1, SeqCst) + 1, SeqCst);
+            std::thread::sleep(Duration::from_millis(20));
+            COMPUTING.fetch_sub(1, SeqCst);
+        };
+        let count = runtime::cores() + 16;
+        let all_reading = Arc::new(Barrier::new(count));
+        let scan = |_| {
+            let all_reading = all_reading.clone();
+            on_background_thread(async move {
+                uncounted(move || all_reading.wait()).await;
+                compute();
+                futures::future::join(blocking(compute), in_background(blocking(compute))).await;
+            })
+        };
+        let scans = futures::future::join_all((0..count).map(scan));
+        tokio::time::timeout(Duration::from_secs(120), scans).await.expect("no scan waits for another's read");
+        assert!((1..=runtime::cores()).contains(&MOST.load(SeqCst)), "{MOST:?} computed at once");
     }
 }

@@ -17,7 +17,7 @@ pub(crate) use reading::{ReadError, blames_the_disk, is_short};
 pub use space::Space;
 pub(crate) use writing::Batch;
 
-use crate::blocking;
+use crate::threads::uncounted;
 use crate::{Strays, chunks::Sums, durable};
 use corvid::B256;
 use health::Health;
@@ -203,11 +203,11 @@ pub(crate) fn parse_name(text: &str) -> Option<CopyName> {
     Some(CopyName { epoch: Epoch(epoch.parse().ok()?), seq: seq.parse().ok()? })
 }
 
-/// Like [`blocking`], under a permit that is held until the work ends, even if its caller has given up.
+/// Like [`uncounted`], under a permit that is held until the work ends, even if its caller has given up.
 async fn admitted<T: Send + 'static>(limit: Option<&Arc<Semaphore>>, work: impl FnOnce() -> T + Send + 'static) -> T {
     let permit = match limit {
         Some(limit) => limit.clone().acquire_owned().await.ok(),
         None => None,
     };
-    blocking(move || (work(), permit).0).await
+    uncounted(move || (work(), permit).0).await
 }
