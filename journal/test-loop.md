@@ -51,3 +51,44 @@ The longest programs now start first. The tests' folders are in memory where the
 by chance. The tests that slow a disk on purpose still do, and the scenarios, the checker and the power-loss tests still use a real one.
 
 [The failures themselves](bugs/tests-on-a-starved-machine.md) were traced first, since less load would only have hidden them. One was [a bug in the product](bugs/returning-witnesses-name-a-loss.md).
+
+## One queue
+
+**The problem.** With the slow syncs, `.ci/run` had four waves that each waited for the last, and took 24 to 28 minutes. Within a wave, every stage assumed that it owned the
+machine, and nine files sized a node's pools from the machine's cores.
+
+| Option | Result |
+|---|---|
+| nextest | Not tried. Besides the reasons above, it builds everything before it runs anything, and scenarios, lints and the console would need a second queue |
+| make's jobserver | Not tried. A job has one token, but ours keep from a twentieth of a core to six busy |
+| A queue in Python, with a table of costs | Chosen. It reads Cargo's messages, and starts a program's tests once that is linked. `./run-tests` now needs Python |
+| A smaller `ENTRIES_PER_SNAPSHOT` for the slowed test of a thousand writes | Not needed. That test takes 319 s and 14 CPU-s, and needs no DataFusion, so as a job of its own it waits during the build |
+| Read-only end-to-end tests on one cluster | Not done. Most end-to-end tests take one to five seconds with their own. The long ones wait for the product's timeouts, at under a tenth of a core |
+| Other profiles for the build | Not tried |
+
+The tests of the `ledgerproof` crate share nothing, so each is a job. Other programs stay whole, since they share chains and mostly wait. Each job is given its tests' names and
+must report that so many passed. The programs come from `cargo metadata`, so one that is never built fails the run. Compilers run at niceness 19, below a node's background threads.
+
+These figures are from one run on eight cores of a busy machine, with nodes of two cores. Several jobs failed in it on changes that were then half made, and it was stopped before the
+last five slowed scenarios had ended. The clean build was timed by itself, and clippy not at all.
+
+| Jobs | Seconds, added up | CPU-seconds | The longest test |
+|---|---|---|---|
+| A clean build | 484 | 3,740 | `server`, 181 s, which all the end-to-end tests wait for |
+| 13 scenarios | 1,190 | 1,980 | `restore`, 172 s |
+| Eight of them with slow syncs | 1,380 | 1,820 | `members`, 293 s |
+| End-to-end | 2,390 | 1,400 | `stored::`, whose seven take turns: 122 s, with four failing early |
+| End-to-end with slow syncs, two at once | 468 | 547 | |
+| The simulation, 2,000 seeds on three threads | 398 | 1,030 | |
+| SQL; against PostgreSQL | 236; 237 | 809; 955 | Long values, 192 s |
+| The holdings model | 307 | 459 | Three seeds in turn, 301 s |
+| The checker's tests | 208 | 418 | |
+| The ledger's cluster; with slow syncs | 189; 604 | 241; 336 | A thousand writes, 319 s |
+| The store; with slow syncs | 148; 138 | 18; 22 | 61 s |
+| The whole run, whose libraries were already built | 2,774 | 15,300 | |
+
+**For 32 cores, by arithmetic.** A whole run is about 18,000 CPU-seconds, so nothing can take less than 560 s. The build is a chain of crates that takes about 300 s and leaves most cores free, and the simulation, the
+model and the ledger's tests fit in there. The jobs that need the program or DataFusion claim about 13,000 core-seconds, which is 410 s. That makes about twelve minutes.
+
+**Wrong guesses.** I expected DataFusion to be most of the build. All libraries together were 1,100 of 3,620 s, our own 1,250, and the test programs the rest. I also took scenarios for jobs that mostly
+wait. Each keeps one or two cores busy, and together they cost more than the build.
