@@ -96,7 +96,7 @@ fn own_tables() -> String {
 /// A cluster whose first node has the least memory for its users, and that node's folder in `/proc`.
 async fn smallest_node() -> Result<(World, String)> {
     let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
-    let pin = r#"taskset -pc "$(cut -d' ' -f39 /proc/$$/stat)" $$ && printf $$ > "$0""#;
+    let pin = r#"export LEDGERPROOF_CORES=1 && taskset -pc "$(cut -d' ' -f39 /proc/$$/stat)" $$ && printf $$ > "$0""#;
     let pid_file = crate::exhaustion::before_first_node(&mut world, pin);
     world.cluster.start()?;
     world.cluster.certified(world.chain.history_end()).await?;
