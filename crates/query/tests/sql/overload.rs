@@ -18,7 +18,11 @@ fn named(name: &str) -> User {
 }
 
 async fn start(cluster: &Cluster, user: &User, sql: &str) -> Result<Answer, QueryError> {
-    cluster.engine().session(cluster.engine().pin(Ask::default()).await?, user).run(sql, Vec::new()).await
+    cluster
+        .engine()
+        .session(cluster.engine().pin(Ask { so_far: true, ..Ask::default() }).await?, user)
+        .run(sql, Vec::new())
+        .await
 }
 
 async fn rows(cluster: &Cluster, user: &User, sql: &str) -> Value {

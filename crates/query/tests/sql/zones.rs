@@ -215,13 +215,17 @@ async fn the_years_1_to_9999_are_those_of_the_zone() {
 #[tokio::test]
 async fn the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone() {
     let cluster = Cluster::new().await;
-    let days = "(select distinct time::date as d from blocks)";
     for zone in ["America/New_York", "Europe/Berlin"] {
-        for (sign, outcome) in [('-', Ok(())), ('+', Err("past_watermark"))] {
-            let month = format!("select to_char(max(time) {sign} interval '1 month', 'YYYY-MM') from blocks");
+        let limits = [("block <= 511", Ok(())), ("true", Err("past_watermark"))];
+        for ((limit, outcome), sign) in limits.into_iter().flat_map(|limit| [(limit, '-'), (limit, '+')]) {
+            let days = format!("(select distinct time::date as d from blocks where {limit})");
+            let month =
+                format!("select to_char(max(time) {sign} interval '1 month', 'YYYY-MM') from blocks where {limit}");
             let day = format!("to_char(a.d {sign} interval '1 year', 'YYYY-MM-DD')");
             for sql in [
-                format!("select count(*) from transfers where to_char(block_time::date, 'YYYY-MM') = ({month})"),
+                format!(
+                    "select count(*) from transfers where {limit} and to_char(block_time::date, 'YYYY-MM') = ({month})"
+                ),
                 format!("select count(*) from {days} a left join {days} b on to_char(b.d, 'YYYY-MM-DD') = {day}"),
             ] {
                 let judged = rows_in(&cluster, zone, &sql).await.map(|_| ()).map_err(|error| error.code());

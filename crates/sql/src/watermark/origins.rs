@@ -1,6 +1,7 @@
 //! What is known of where a value comes from.
 
-use datafusion::logical_expr::Expr;
+use super::forms::cast_to;
+use datafusion::{arrow::datatypes::DataType, logical_expr::Expr};
 use std::rc::Rc;
 
 /// The column that stands for the operand of a step.
@@ -66,9 +67,10 @@ impl Position {
         Origin::Position(Self { scan, axis, steps, form: Form::Ordered, is_of_row: true, is_latest, is_shifted })
     }
 
-    /// Whether it is a block or a time as it stands.
+    /// Whether it is a block or a time as it stands. Two tables' times may need a cast to one unit.
     pub fn is_bare(&self) -> bool {
-        self.form == Form::Ordered && self.steps.is_empty()
+        self.form == Form::Ordered
+            && self.steps.iter().all(|step| matches!(cast_to(step), Some(DataType::Timestamp(..))))
     }
 }
 

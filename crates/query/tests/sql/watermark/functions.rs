@@ -35,7 +35,10 @@ async fn a_call_is_closed_by_its_own_end_or_by_the_condition_that_its_refusal_na
     };
     let weighted = |call| format!("select sum(amount * (400 - block)) from {call}");
     let numbered = "select * from (select row_number() over () as n from statement('alpha')) s where n < 9";
-    for sql in [&weighted("movements('alpha', 10, 400)"), &weighted("fund_balances('alpha', 10, 400)"), numbered] {
+    let joined = "select 1 from movements('alpha') m join transfers t on t.block_time = m.block_time";
+    for sql in
+        [&weighted("movements('alpha', 10, 400)"), &weighted("fund_balances('alpha', 10, 400)"), numbered, joined]
+    {
         assert_eq!(refusal(sql).await, None, "{sql}");
     }
     let open = [
