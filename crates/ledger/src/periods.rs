@@ -118,7 +118,7 @@ impl Periods {
     }
 
     /// Closing a period again on the same terms changes nothing.
-    pub(crate) fn close(&mut self, period: Period) -> Result<(), Refusal> {
+    pub fn close(&mut self, period: Period) -> Result<(), Refusal> {
         let closed = self.0.entry(period.name.to_string().to_ascii_lowercase()).or_insert(period.clone());
         let PeriodTerms { block, funds_version, tokens_version, decoder_version, .. } = closed.terms;
         require!(

@@ -61,7 +61,8 @@ fn parse_moment(text: &str) -> Result<Timestamp, Box<dyn std::error::Error>> {
     {
         return Ok(zoned.timestamp());
     }
-    let (date, rest) = text.split_at_checked(DATE_CHARS).ok_or("it is too short")?;
+    let is_shaped = |(date, _): &(&str, _)| date.split('-').map(str::len).eq([4, 2, 2]);
+    let (date, rest) = text.split_at_checked(DATE_CHARS).filter(is_shaped).ok_or("a date is written YYYY-MM-DD")?;
     let date: civil::Date = date.parse()?;
     let clock = rest.strip_prefix(['T', 't', ' ']).filter(|clock| clock.starts_with(|c: char| c.is_ascii_digit()));
     let Some(clock) = clock else {

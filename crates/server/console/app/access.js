@@ -1,4 +1,4 @@
-// For admins: what each group may do, who is signed in, and the funds of the analysts who have tokens.
+// For admins: what each group may do, who is signed in, and the users who have tokens.
 
 import { ApiError, get } from "./api.js";
 import { changesFromNow } from "./changes.js";
@@ -11,7 +11,7 @@ import { text } from "./values.js";
 
 /** @typedef {{ issuer: string, revocation_seconds: number, groups: Record<string, Omit<Me, "name">> }} Settings */
 /** @typedef {{ name: string, groups: string[], confirmed: string, expires: string }} Session */
-/** @typedef {(outcome: Element, method: string, path: string, body?: object) => Promise<void>} Send */
+/** @typedef {(outcome: Element, method: string, path: string, body?: object, done?: (reply: Blob) => Promise<Child>) => Promise<void>} Send */
 
 /** @type {Page} */
 export function accessPage(main, _params, page) {
@@ -20,8 +20,8 @@ export function accessPage(main, _params, page) {
   load(content, page, async (signal) => {
     const change = await changesFromNow(signal);
     /** @type {Send} */
-    const send = (outcome, method, path, body) =>
-      load(outcome, page, () => change(path, { method, body: JSON.stringify(body) }, () => void reload()));
+    const send = (outcome, method, path, body, done = async () => void reload()) =>
+      load(outcome, page, () => change(path, { method, body: JSON.stringify(body) }, done));
     const unlessOff = (/** @type {unknown} */ error) =>
       error instanceof ApiError && error.code === "not_found" ? null : Promise.reject(error);
     /** @type {[any, { sessions: Session[] }, { users: Me[] }, { funds: { fund: string }[] }]} */
@@ -42,7 +42,10 @@ export function accessPage(main, _params, page) {
 const rightsColumns = (title, actions) => [
   { title, cell: ({ name }) => text(name) },
   { title: "Role", cell: ({ role }) => capital(role) },
-  { title: "Funds", cell: ({ funds }) => (funds ? text(funds.join(", ")) : h("i", {}, "Every fund")) },
+  {
+    title: "Funds",
+    cell: ({ funds }) => (funds?.length ? text(funds.join(", ")) : h("i", {}, funds ? "No fund" : "Every fund")),
+  },
   { title: "Change", cell: actions },
 ];
 
@@ -57,6 +60,20 @@ function fundsFields(funds) {
   return {
     elements: [field("Funds, one on each line", list), h("label", { class: "check" }, every, "Every fund")],
     value: () => (every.checked ? null : names().filter(Boolean)),
+  };
+}
+
+/** The fields of a role, and of an analyst's funds. */
+function rightsFields(/** @type {Omit<Me, "name">} */ rights) {
+  const role = h("select", {}, ...["analyst", "admin"].map((value) => h("option", { value }, capital(value))));
+  const funds = fundsFields(rights.role === "admin" ? [] : rights.funds);
+  const show = () => funds.elements.forEach((element) => (element.hidden = role.value === "admin"));
+  role.value = rights.role;
+  role.addEventListener("input", show);
+  show();
+  return {
+    elements: [field("Role", role), ...funds.elements],
+    value: () => ({ role: role.value, funds: role.value === "admin" ? null : funds.value() }),
   };
 }
 
@@ -85,17 +102,12 @@ function groupsCard(settings, registered, send) {
 
   function edit(/** @type {Me} */ group) {
     const name = h("input", { required: true, value: group.name, readonly: group.name !== "" });
-    const role = h("select", {}, ...["analyst", "admin"].map((value) => h("option", { value }, capital(value))));
-    const funds = fundsFields(group.role === "admin" ? [] : group.funds);
-    const show = () => funds.elements.forEach((element) => (element.hidden = role.value === "admin"));
-    role.value = group.role;
-    role.addEventListener("input", show);
-    show();
+    const chosen = rightsFields(group);
     function save() {
       const named = group.name || name.value.trim();
       if (!group.name && rows.some((row) => row.name.trim() === named))
         return fill(outcome, notice("bad", `The group “${visible(named)}” exists`, "To change it, choose its Edit."));
-      const rights = { role: role.value, funds: role.value === "admin" ? null : funds.value() };
+      const rights = chosen.value();
       return saveOrAsk(rights.funds, registered, outcome, () => put(named, rights));
     }
     const [question, effect] = [`Remove the group “${visible(group.name)}”?`, "Its members lose what it gave them."];
@@ -105,7 +117,7 @@ function groupsCard(settings, registered, send) {
         confirm(question, "Remove it", () => put(group.name), effect),
       );
     const remove = group.name !== "" && button("Remove this group", askToRemove);
-    const fields = [field("Group", name), field("Role", role), ...funds.elements];
+    const fields = [field("Group", name), ...chosen.elements];
     open(form("controls", save, ...fields, submitButton("Save"), remove));
     name.focus();
   }
@@ -144,7 +156,44 @@ function usersCard(users, registered, send) {
     const controls = form("controls", save, ...funds.elements, submitButton("Save"));
     open(h("p", {}, `${visible(name)} keeps the same token.`), controls).scrollIntoView();
   }
-  const columns = rightsColumns("User", (user) => user.role === "analyst" && button("Edit", () => edit(user)));
-  const adding = h("p", { class: "muted" }, "“ledgerproof users add” adds one, and prints its token.");
-  return card("Users with tokens", adding, table("users", columns, users), editor, outcome);
+
+  function add() {
+    const [name, chosen] = [
+      h("input", { required: true, autocomplete: "off" }),
+      rightsFields({ role: "analyst", funds: [] }),
+    ];
+    async function showToken(/** @type {Blob} */ reply) {
+      const { name, token } = JSON.parse(await reply.text());
+      fill(editor);
+      const headline = `This is the token of ${visible(name)}, and is shown only once`;
+      return notice("good", headline, h("pre", { "aria-label": "Token" }, token), button("Done", reload));
+    }
+    function save() {
+      const [path, user] = [`users/${encodeURIComponent(name.value.trim())}`, { ...chosen.value(), replace: false }];
+      return saveOrAsk(user.funds, registered, outcome, () => send(outcome, "PUT", path, user, showToken));
+    }
+    open(form("controls", save, field("User", name), ...chosen.elements, submitButton("Add")));
+    name.focus();
+  }
+
+  function askToRemove(/** @type {Me} */ { name }) {
+    const remove = () => send(outcome, "DELETE", `users/${encodeURIComponent(name)}`);
+    open();
+    fill(
+      outcome,
+      confirm(`Remove the user “${visible(name)}”?`, "Remove them", remove, "Their token stops working at once."),
+    ).scrollIntoView();
+  }
+
+  const columns = [
+    ...rightsColumns("User", (user) => user.role === "analyst" && button("Edit", () => edit(user))),
+    { title: "Remove", cell: (/** @type {Me} */ user) => button("Remove", () => askToRemove(user)) },
+  ];
+  return card(
+    "Users with tokens",
+    table("users", columns, users),
+    h("div", {}, button("Add a user", add)),
+    editor,
+    outcome,
+  );
 }

@@ -21,6 +21,8 @@ const BEFORE_ANY_CHAIN = "1969-12-31Z";
 export function boundFields(params, hasPeriod = false) {
   const input = (/** @type {string} */ name) => h("input", { name, value: params.get(name), autocomplete: "off" });
   const [after, at] = [input("after"), input("at")];
+  const linked = params.get("list_after");
+  if (linked !== null) after.value = linked;
   const [ofPeriod, zones] = [
     new Option("The period’s zone", ""),
     new Set(["UTC", ...Intl.supportedValuesOf("timeZone")]),
@@ -59,12 +61,18 @@ export function boundFields(params, hasPeriod = false) {
     if (period.choice.value) [after.value, at.value, zone.value, provisional.checked] = ["", "", "", false];
   });
   for (const control of [after, at, zone, provisional, period.choice])
-    control.addEventListener("input", () => (explain(), remember(typed())));
+    control.addEventListener("input", () => (explain(), remember(inAddress())));
+
+  /** A link's start becomes the user's own only once they change it. */
+  function inAddress() {
+    const isLinked = typed().after === linked;
+    return { ...typed(), after: isLinked ? params.get("after") : typed().after, list_after: isLinked ? linked : null };
+  }
 
   /** @type {(text: string) => string | undefined} Blocks may be typed as they are shown, with commas. */
   function exact(text) {
     if (/^\d{1,3}(,\d{3})+$/.test(text)) return text.replaceAll(",", "");
-    if (text === BEGINNING) return BEFORE_ANY_CHAIN;
+    if (text === BEGINNING) return period.choice.value ? BEFORE_ANY_CHAIN : undefined;
     return DATE.test(text) ? `${text} ${zone.value}` : text || undefined;
   }
 
@@ -180,7 +188,7 @@ export function bounded(stamp, ...content) {
       kind === "provisional" && h("p", { class: "caution" }, warning),
     ),
     listsWarning(stamp),
-    ownEndRemark(),
+    ownEndsRemark(),
     warningList(stamp.warnings),
     "unexplained" in stamp && behindWarnings(stamp),
     ...content,
@@ -188,14 +196,18 @@ export function bounded(stamp, ...content) {
   );
 }
 
-function ownEndRemark() {
-  const { period, at } = askedParams();
-  const link = h(
-    "a",
-    { href: href(current().page, { ...askedParams(), after: null, at: null }) },
-    "Show the period itself",
-  );
-  return period && at && h("p", { class: "remark" }, `“At” takes the place of the end of ${period}. `, link);
+/** Says so if the answer is under a closed period's name, and of other blocks. */
+function ownEndsRemark() {
+  const { period, at, after, list_after: linked } = askedParams();
+  const remarks = [
+    (after || linked) &&
+      document.querySelector("input[name=after]") &&
+      `“After” takes the place of the start of ${period}. `,
+    at && `“At” takes the place of the end of ${period}. `,
+  ].filter(Boolean);
+  const itself = href(current().page, { ...askedParams(), after: null, list_after: null, at: null });
+  const link = h("a", { href: itself }, "Show the period itself");
+  return period && remarks.length > 0 && h("p", { class: "remark" }, ...remarks, link);
 }
 
 /** @type {(stamp: Stamp) => Child} */

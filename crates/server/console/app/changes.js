@@ -7,7 +7,7 @@ import { failure } from "./states.js";
 
 /**
  * Call it before fetching what is shown. What it gives makes a change, and then gives what `done` does or why it failed.
- * @type {(signal: AbortSignal) => Promise<(path: string, change: Change, done: () => Child) => Promise<Child>>}
+ * @type {(signal: AbortSignal) => Promise<(path: string, change: Change, done: (reply: Blob) => Child | Promise<Child>) => Promise<Child>>}
  */
 export async function changesFromNow(signal) {
   const [, headers] = await getWithHeaders("me", { signal });

@@ -19,8 +19,8 @@ export function findForm() {
     // An address keeps its capitals, which are its checksum.
     const sought = input.value.trim().replace(/^(0x)?/i, "0x");
     const { at, zone, period } = Object.fromEntries(current().params);
-    // A transaction is sought in all history.
-    if (isHash(sought.toLowerCase())) go("transaction", { hash: sought.toLowerCase() });
+    // A transaction is sought in all history, unless a closed period gives its lists.
+    if (isHash(sought.toLowerCase())) go("transaction", { hash: sought.toLowerCase(), period });
     else go("wallet", { wallet: sought, at, zone, period });
   }
   return form("find", find, input);

@@ -32,7 +32,9 @@ export function fundPage(main, params, signal) {
   const tabs = TABS.filter(({ needsFund }) => !(needsFund && wallet));
   const tab = tabs.find(({ name }) => name === params.get("tab")) ?? tabs[0];
   const links = tabs.map(({ name, title }) =>
-    following(h("a", { "aria-current": name === tab.name && "page" }, title), () => hrefWith({ tab: name })),
+    following(h("a", { "aria-current": name === tab.name && "page" }, title), () =>
+      hrefWith({ tab: name, list_after: null }),
+    ),
   );
   const only = h("input", { value: token, placeholder: "Symbol or address", autocomplete: "off" });
   only.addEventListener("input", () => remember({ token: only.value.trim(), token_id: null }));

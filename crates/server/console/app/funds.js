@@ -8,20 +8,20 @@ import { load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
-/** @typedef {{ fund: string, wallets: number }} Fund */
+/** @typedef {{ fund: string, addresses: number }} Fund */
 
 /** @type {Column<Fund>[]} */
 const COLUMNS = [
   { title: "Fund", cell: ({ fund }) => h("a", { href: hrefAtBound("fund", { fund }) }, text(fund)) },
-  { title: "Wallets, past and present", numeric: true, cell: ({ wallets }) => count(wallets) },
+  { title: "Wallets, past and present", numeric: true, cell: ({ addresses }) => count(addresses) },
 ];
 
 /** @type {(period: string, signal: AbortSignal) => Promise<{ funds: Fund[], funds_version: number }>} */
 async function fundsOfPeriod(period, signal) {
-  const body = JSON.stringify({ sql: "select fund, count(*) from funds group by fund", period });
+  const body = JSON.stringify({ sql: "select fund, count(distinct wallet) from funds group by fund", period });
   /** @type {SqlAnswer} */
   const { rows, funds_version } = await get("sql", { body, signal });
-  return { funds: rows.map(([fund, wallets]) => ({ fund: String(fund), wallets: Number(wallets) })), funds_version };
+  return { funds: rows.map(([fund, wallets]) => ({ fund: String(fund), addresses: Number(wallets) })), funds_version };
 }
 
 /** @type {Page} */

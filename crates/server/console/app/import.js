@@ -1,13 +1,13 @@
 // For admins: shows what a funds file would change, and then imports it. A fund can be removed here too.
 
-import { getWithHeaders } from "./api.js";
+import { get, getWithHeaders } from "./api.js";
 import { changesFromNow } from "./changes.js";
 import { button, card, field, fill, form, h, submitButton } from "./dom.js";
 import { count, plural, visible } from "./format.js";
 import { addressLink } from "./links.js";
 import { filePicker } from "./picker.js";
 import { sharing } from "./sharing.js";
-import { cancel, empty, load, notice, warningList } from "./states.js";
+import { cancel, confirm, empty, load, notice, warningList } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
@@ -54,20 +54,30 @@ export function importPage(main, _params, page) {
     submitButton("Preview"),
   );
   controls.addEventListener("input", () => (cancel(result), fill(result, empty(HELP))));
-  fill(main, h("h1", {}, "Import funds"), controls, result, removal(page));
+  const content = h("div");
+  fill(main, h("h1", {}, "Import funds"), content);
+  load(content, page, async (signal) => {
+    /** @type {Me} */
+    const { role } = await get("me", { signal });
+    if (role !== "admin") return notice("bad", "Only an admin can import or remove funds");
+    return h("div", { class: "sections" }, controls, result, removal(page));
+  });
 }
 
 /** @type {(page: AbortSignal) => HTMLElement} */
 function removal(page) {
   const [name, outcome] = [h("input", { required: true, autocomplete: "off" }), h("div")];
-  async function remove(/** @type {AbortSignal} */ signal) {
+  async function ask(/** @type {AbortSignal} */ signal) {
     const [fund, change] = [name.value, await changesFromNow(signal)];
-    return change("funds", { method: "DELETE", params: { fund } }, () => notice("good", `Removed ${visible(fund)}`));
+    const done = () => notice("good", `Removed ${visible(fund)}`);
+    const remove = () => load(outcome, page, () => change("funds", { method: "DELETE", params: { fund } }, done));
+    return confirm(`Remove the fund “${visible(fund)}”?`, "Remove it", remove);
   }
+  name.addEventListener("input", () => (cancel(outcome), fill(outcome)));
   return card(
     "Remove a fund",
     h("p", { class: "muted" }, "Earlier versions of the list keep it, and so do the answers that name them."),
-    form("controls", () => load(outcome, page, remove), field("Its exact name", name), h("button", {}, "Remove")),
+    form("controls", () => load(outcome, page, ask), field("Its exact name", name), h("button", {}, "Remove")),
     outcome,
   );
 }

@@ -16,8 +16,13 @@ export function askedAt(stamp) {
   return { ...question, at: question.at ?? (question.period ? null : stamp.block) };
 }
 
-/** @type {(first: number) => Params} */
-export const startingAt = (first) => ({ after: first > 0 ? first - 1 : askedParams().period && BEGINNING });
+/**
+ * `list_after` takes the place of “After” in the list that a link leads to, and no other tab inherits it.
+ * @type {(first: number) => Params}
+ */
+export const startingAt = (first) => ({
+  list_after: first > 0 ? first - 1 : (askedParams().period ?? askedParams().after) && BEGINNING,
+});
 
 /** @type {(row: Dated) => Params} A row of one interval leads to that interval's end. */
 export const atRow = ({ as_of: end, block }) => (end === undefined ? {} : { at: block, every: null });
@@ -28,6 +33,7 @@ export function tabHref(stamp, tab, params) {
     ...askedAt(stamp),
     tab,
     lists: listsOf(stamp),
+    list_after: null,
     ...("token" in params && { token_id: null }),
     ...params,
   });

@@ -115,14 +115,14 @@ function restating(period, page) {
 
 /** @type {Page} */
 export function periodPage(main, params, page) {
-  const [name, terms] = [params.get("period") ?? "", h("div")];
+  const [name, content] = [params.get("period") ?? "", h("div")];
   const heading = h("div", {}, h("a", { class: "crumb", href: href("periods") }, "Periods"), h("h1", {}, text(name)));
-  fill(main, heading, terms, packaging(name, page), restating(name, page));
-  load(terms, page, async (signal) => {
+  fill(main, heading, content);
+  load(content, page, async (signal) => {
     /** @type {{ periods: Period[] }} */
     const { periods } = await get("periods", { signal });
     const period = periods.find((period) => period.name.toLowerCase() === name.toLowerCase());
-    if (!period) return null;
+    if (!period) return notice("bad", "No period of this name has been closed");
     /** @type {(path: string, label: string) => HTMLElement} */
     const link = (path, label) => h("a", { href: href(path, { period: period.name }) }, label);
     const links = [
@@ -130,6 +130,7 @@ export function periodPage(main, params, page) {
       link("reconcile", "Its reconciliation"),
       link("warnings", "Its warnings"),
     ];
-    return h("p", { class: "links" }, h("span", {}, `${extentOf(period)} · ${versionsOf(period)}`), ...links);
+    const terms = h("p", { class: "links" }, h("span", {}, `${extentOf(period)} · ${versionsOf(period)}`), ...links);
+    return h("div", { class: "sections" }, terms, packaging(name, page), restating(name, page));
   });
 }

@@ -93,22 +93,32 @@ const inScreenWords = (message) =>
 export function failure(error, ...more) {
   const code = error instanceof ApiError ? error.code : "";
   const message = sentence(inScreenWords(error instanceof Error ? error.message : String(error)));
+  // It has the code of an outage, since programs should try again.
+  if (code === "unavailable" && message.startsWith("Another change to "))
+    return notice("warning", "Another admin’s change came first", message, ...more);
   return notice(code === "past_watermark" ? "warning" : "bad", HEADLINES[code] ?? "That failed", message, ...more);
 }
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 
 /**
- * Presses `again` once `at` is certified, or shows the gap that is in the way.
+ * Presses `again` once `at` is certified. Meanwhile it shows any gap that is in the way.
  * @type {(at: string, signal: AbortSignal, show: (content: Child) => void, again: HTMLButtonElement) => Promise<void>}
  */
 async function waitFor(at, signal, show, again) {
-  show(loading(`Waiting until ${visible(at)} is certified. The answer follows by itself.`));
+  const waiting = `Waiting until ${visible(at)} is certified. The answer follows by itself.`;
+  let gap = "";
+  show(loading(waiting));
   while (!signal.aborted) {
     try {
-      return await get("wait", { params: { at }, signal }).then(() => again.click());
+      // A short wait tells soon that a gap has closed.
+      return await get("wait", { params: { at, seconds: gap && 1 }, signal }).then(() => again.click());
     } catch (error) {
-      if (!(error instanceof ApiError && error.code === "past_watermark")) return show(failure(error, again));
+      if (!(error instanceof ApiError && ["past_watermark", "gap"].includes(error.code)))
+        return show(failure(error, again));
+      const now = error.code === "gap" ? error.message : "";
+      if (now !== gap) show(now ? failure(error, waiting) : loading(waiting));
+      if ((gap = now)) await pause();
     }
   }
 }

@@ -11,7 +11,8 @@ after(firm.stop);
 const GROUPS = { north: { role: "analyst", funds: ["known"] }, platform: { role: "admin", funds: null } };
 const groups = async () => (await demo.api("sign-in")).groups;
 const funds = page.getByLabel("Funds, one on each line");
-const edit = (/** @type {string} */ name) => page.getByRole("row", { name }).getByRole("button").click();
+const edit = (/** @type {string} */ name) =>
+  page.getByRole("row", { name }).getByRole("button", { name: "Edit" }).click();
 
 await demo.api("users/clerk", JSON.stringify(GROUPS.north), "PUT");
 beforeEach(async () => {
@@ -55,4 +56,40 @@ test("a group is removed only once that is confirmed", async () => {
   assert.deepEqual(Object.keys(await groups()), ["platform"]);
 });
 
-test("the page names the command that adds a user", () => user.sees("ledgerproof users add"));
+test("a user is added with a token that works, replaces nobody, and is removed only once that is confirmed", async () => {
+  const status = async (/** @type {string} */ token) =>
+    (await fetch(`${demo.url}/v1/me`, { headers: { authorization: `Bearer ${token}` } })).status;
+  const name = page.getByLabel("User", { exact: true });
+  await user.press("Add a user");
+  await name.fill("clerk");
+  await user.press("Add");
+  await page.getByRole("alert").getByText("clerk").waitFor();
+  await name.fill("junior");
+  await user.press("Add");
+  const token = await page.getByLabel("Token", { exact: true }).innerText();
+  await user.press("Done");
+  const row = page.getByRole("row", { name: "junior" });
+  await row.getByText("No fund").waitFor();
+  await row.getByRole("button", { name: "Remove" }).click();
+  await user.sees("Remove the user “junior”?");
+  assert.equal(await status(token), 200);
+  await user.press("Remove them");
+  await row.waitFor({ state: "detached" });
+  assert.equal(await status(token), 401);
+});
+
+test("an analyst is shown no form that imports or removes funds", async () => {
+  const { token } = await demo.api("users/reader", JSON.stringify(GROUPS.north), "PUT");
+  await user.visit(`token=${token}`);
+  await user.visit("/import");
+  await user.sees("Only an admin can import or remove funds");
+  assert.equal(await page.locator("main form").count(), 0);
+  await user.visit(`token=${demo.token}`);
+});
+
+test("a change that another admin's came before says so, and not that the cluster is down", async () => {
+  await edit("clerk");
+  await demo.api("users/clerk/funds", JSON.stringify({ funds: ["wide"] }), "PUT");
+  await user.press("Save");
+  await user.sees("Another admin’s change came first");
+});

@@ -115,6 +115,52 @@ test("a balance under a period leads to all of its movements, and a list that st
   await user.sees("Movements 1 – 3");
 });
 
+test("the start that a link gives its list is not the start of any other tab", async () => {
+  for (const [tab, link] of [
+    ["holdings", "Its movements"],
+    ["movements", "List the earlier movements too"],
+  ]) {
+    await user.visit(`/fund?fund=known&tab=${tab}&period=Late`);
+    await user.follow(link);
+    await user.sees("“After” takes the place of the start of Late.");
+    await page.getByLabel("Questions").getByRole("link", { name: "Statement" }).click();
+    await user.sees("Blocks 51 – 120.");
+    assert.equal(await after.inputValue(), "");
+  }
+  await user.visit("/fund?fund=known&period=Late");
+  await user.follow("Its movements");
+  await user.follow("statement");
+  await user.sees("Blocks 51 – 120.");
+
+  await after.fill("The beginning");
+  await user.press("Show");
+  await user.sees("Blocks 0 – 120.");
+  await user.sees("“After” takes the place of the start of Late.");
+  await user.follow("Show the period itself");
+  await user.sees("Blocks 51 – 120.");
+});
+
+test("the preview of a close refuses a name that is taken, and says what a date must look like", async () => {
+  await user.visit("/periods");
+  await name.fill("EARLY");
+  await at.fill("31/12/2025");
+  await page.keyboard.press("Enter");
+  await user.sees("a date is written YYYY-MM-DD");
+  await at.fill("60");
+  await page.keyboard.press("Enter");
+  await user.sees("The period Early is already closed");
+  await name.fill("Whole");
+  await after.fill("The beginning");
+  await page.keyboard.press("Enter");
+  await user.sees("From the beginning, through block 60");
+});
+
+test("a period that does not exist offers no package", async () => {
+  await user.visit("/period?period=Never");
+  await user.sees("No period of this name has been closed");
+  assert.equal(await page.locator("main form").count(), 0);
+});
+
 test("a row of one interval leads to that interval", async () => {
   await user.visit("/fund?fund=known&period=Late&every=day&token=SOLD");
   const [{ block }] = (await demo.api("holdings?fund=known&period=Late&every=day")).holdings;
@@ -144,6 +190,9 @@ test("the box at the top keeps the period", async () => {
   await user.sees(/^Address$/);
   await user.sees("KEPT");
   assert.deepEqual(await user.column(2), ["7"]);
+  await find(receipt.tx_hash);
+  await user.sees("ERC-20 transfers");
+  assert.equal(await page.getByTitle("700 in the smallest unit").textContent(), "7");
 });
 
 test("a period's reconciliation is still there after later imports", async () => {
@@ -184,4 +233,14 @@ test("a break of transactions has the marks of its token", async () => {
   await reconcile(ledger(DAY, "KEPT", 1), "/reconcile?transactions=true&at=127");
   await user.follow("List this token’s unexplained events");
   await user.sees("Events 1 – 2");
+});
+
+test("a wallet that left and came back counts once", async () => {
+  await demo.api("funds", `fund,wallet,from_block,to_block\nreturner,${WALLET},0,10\nreturner,${WALLET},20,`);
+  await demo.run("period", "close", "Returned", "--at=50");
+  for (const path of ["/funds", "/funds?period=Returned"]) {
+    await user.visit(path);
+    await page.reload();
+    assert.equal(await page.getByRole("row", { name: "returner" }).getByRole("cell").last().innerText(), "1");
+  }
 });

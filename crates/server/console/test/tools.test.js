@@ -32,7 +32,7 @@ await user.visit(`token=${demo.token}`);
 
 const [ONE, TWO, THREE] = ["a1", "a2", "a3"].map((byte) => `0x${byte.repeat(20)}`);
 
-test("a wait fails on a gap that is in its way, and ends once its block is certified", async () => {
+test("a wait names a gap that is in its way, and ends once its block is certified", async () => {
   assert.match((await demo.run("wait", "--at", "191")).stdout, /^Certified through block 191 /);
   for (const at of ["192", "2999-12-31Z"])
     await assert.rejects(demo.run("wait", "--at", at, "--allow-gap", "0s"), {
@@ -46,13 +46,10 @@ test("a wait fails on a gap that is in its way, and ends once its block is certi
   await user.press("Run");
   await user.press("Wait until it is");
   await user.sees("A gap is in the way");
-  await user.press("Try again");
-  await user.sees("That is not certified yet");
 
   const waiting = demo.run("wait", "--at", "255", "--allow-gap", "1h");
   await demo.control("release", {});
   assert.match((await waiting).stdout, /^Certified through block 255 /);
-  await user.press("Wait until it is");
   await user.sees("through block 255");
   await assert.rejects(demo.run("wait", "--at", "2999-12-31Z", "--timeout", "1s"), {
     code: 2,
@@ -203,7 +200,10 @@ test("a misspelt fund can be removed, and an earlier answer about it stays", asy
   await assert.rejects(demo.run("funds", "remove", "oka"), /unknown_fund/);
   await user.visit("/import");
   await page.getByLabel("Its exact name").fill("Elm");
-  await user.press("Remove");
+  await page.keyboard.press("Enter");
+  await user.sees("Remove the fund “Elm”?");
+  assert.match((await demo.run("funds", "list")).stdout, /Elm/);
+  await user.press("Remove it");
   await user.sees("Removed Elm");
   assert.doesNotMatch((await demo.run("funds", "list")).stdout, /Oka|Elm/);
   await assert.rejects(demo.run("holdings", "Oka"), /unknown_fund/);

@@ -165,6 +165,7 @@ async fn preview(
     Upload(caller, body): Upload<Caller>,
 ) -> Result<Json<PeriodEntry>> {
     let (period, _) = body.json::<Closing>().await?.resolve(&node, &caller).await?;
+    caller.view.periods.clone().close(period.clone()).map_err(ledger::LedgerError::from)?;
     Ok(Json(PeriodEntry::of(&period)))
 }
 

@@ -45,13 +45,19 @@ struct FundEntry {
     fund: String,
     /// Its rows in the table `funds`.
     wallets: usize,
+    /// The different wallets among those.
+    addresses: usize,
 }
 
 /// The funds that the user may see.
 #[utoipa::path(get, path = "/v1/funds", responses((status = OK, body = FundList), ApiError))]
 async fn list_funds(Caller { user, view }: Caller, _: Params<NoParams>) -> Json<FundList> {
     let visible = view.funds.iter(view.funds.version).filter(|(fund, _)| user.may_see(fund));
-    let funds = visible.map(|(fund, wallets)| FundEntry { fund: fund.to_owned(), wallets: wallets.len() }).collect();
+    let entry = |(fund, rows): (&str, Arc<[ledger::Ownership]>)| {
+        let addresses = rows.chunk_by(|a, b| a.wallet == b.wallet).count();
+        FundEntry { fund: fund.to_owned(), wallets: rows.len(), addresses }
+    };
+    let funds = block_in_place(|| visible.map(entry).collect());
     Json(FundList { funds_version: view.funds.version.0, funds })
 }
 
