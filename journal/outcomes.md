@@ -49,11 +49,11 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restore-strands-an-upgrades-history | Fixed. `restore` lists the packs first | [restore-strands-history](bugs/restore-strands-history.md) | `a_restore_refuses_to_shut_out_the_only_disks_that_have_certified_blocks` |
 | unread-note-hides-a-conflict, K103 | Fixed, but for a stop during the note's own sync. A mirror syncs once for each entry | [unread-note-hides-a-conflict](bugs/unread-note-hides-a-conflict.md) | `a_mirror_that_cannot_read_its_note_says_so_and_checks_it_once_it_can` |
 | K101, trust-disk-in-an-upgrade-drops-live-voters | Fixed. The member that has more raises a conflict, even if that was never committed | [half-undone-upgrade](bugs/half-undone-upgrade.md) | `a_voter_that_kept_an_abandoned_upgrade_does_not_replace_the_others_later_ledger` |
-| K102 | No fix is possible: every byte is as it was at a moment when starting was right | [unread-note-hides-a-conflict](bugs/unread-note-hides-a-conflict.md) | `known_issue_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive` |
+| K102 | No fix is possible: every byte is as it was at a moment when starting was right | [unread-note-hides-a-conflict](bugs/unread-note-hides-a-conflict.md) | `outside_the_fault_model_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive` |
 | K104 | Fixed where the backup or the old copy names the later archive, and an old backup needs `--accept-loss`. No fix is possible if nothing names it, or the backup's place is lost | [restore-from-an-old-copy](bugs/restore-from-an-old-copy.md) | `a_restore_refuses_an_old_copy_of_the_archive` |
 | K110, `trust-disk` | Fixed in part: no version is reused and no lower W is shown. A change that only the lost voters had cannot be kept | [trust-disk-gives-up-too-much](bugs/trust-disk-gives-up-too-much.md) | `a_minority_that_is_trusted_without_the_record_reuses_no_version_and_shows_no_lower_w` |
 | slow-archive-keeps-replaced-voters | Fixed. A start at new addresses and a take-over wait 25 s. Open for clones that keep their addresses in a network of their own | [slow-look-counts-as-good](bugs/slow-look-counts-as-good.md) | `old_processes_whose_archive_is_slow_answer_nothing_either` |
-| K114, K116 | No fix is possible while questions are answered in an outage of the archive | [slow-look-counts-as-good](bugs/slow-look-counts-as-good.md) | `known_issue_old_processes_that_reach_nobody_answer_from_the_past` |
+| K114, K116 | No fix is possible while questions are answered in an outage of the archive | [slow-look-counts-as-good](bugs/slow-look-counts-as-good.md) | `outside_the_fault_model_old_processes_that_reach_nobody_answer_from_the_past` |
 | K115 | Fixed, for one more read in 10 s | [frozen-cluster-misses-its-successor](bugs/frozen-cluster-misses-its-successor.md) | `a_cluster_that_was_frozen_during_a_restore_stops_though_no_entry_follows_its_last` |
 | K143 | The secret is fixed: such a restore rotates the key. No fix is possible for edits, since those backups have no checksum | [backup-of-0.3.0-keeps-a-shared-secret](bugs/backup-of-0.3.0-keeps-a-shared-secret.md) | `a_restore_replaces_a_signing_key_only_if_every_node_may_have_had_its_secret` |
 | set-archive-replaces-the-wrapping-key, and a mistyped place | Fixed. A new, empty place needs `--empty` | [set-archive-makes-what-is-missing](bugs/set-archive-makes-what-is-missing.md) | `set_archive_draws_no_key_in_place_of_one_that_was_moved_away` |
@@ -222,9 +222,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | slow-endpoint-never-gives-w | Fixed. The signer has up to eight batches under way for a vote | [flaky-endpoint-stops-the-signer](bugs/flaky-endpoint-stops-the-signer.md) | `a_vote_goes_on_after_its_caller_has_given_up` |
 | K142, a replay's memory | Fixed. A very large replay reads the headers twice | [invented-blocks-fill-a-replay](bugs/invented-blocks-fill-a-replay.md) | `large_sums_are_kept_only_of_blocks_whose_headers_lead_to_the_certified_one` |
 | K156 | Fixed by `restore --chain-key`, which fetches the whole chain again. Provisional answers still wait while no signer answers | [signers-key-cannot-be-replaced](bugs/signers-key-cannot-be-replaced.md) | `a_restore_replaces_a_lost_chain_key_and_earlier_certificates_stay_valid` |
-| K139 | A stolen key is withdrawn in the same way. Open, and not tried: a majority of lying endpoints, which needs validators' signatures, and the port's lack of authentication | [signers-key-cannot-be-replaced](bugs/signers-key-cannot-be-replaced.md) | `known_issue_most_endpoints_can_have_a_false_block_signed` |
+| K139 | A stolen key is withdrawn in the same way. Open, and not tried: a majority of lying endpoints, which needs validators' signatures, and the port's lack of authentication | [signers-key-cannot-be-replaced](bugs/signers-key-cannot-be-replaced.md) | `outside_the_fault_model_most_endpoints_can_have_a_false_block_signed` |
 | A replay judges finality by height | Fixed. Up to 4,096 more calls | [replay-judges-finality-by-height](bugs/replay-judges-finality-by-height.md) | `a_block_is_not_called_finalized_if_the_endpoints_finalized_block_is_of_another_history` |
-| The signer links only 4,096 blocks | Fixed if the endpoint shows both histories. Open if it serves only the fork there, which only reading every header at each start would show | [long-fork-misleads-the-signer](bugs/long-fork-misleads-the-signer.md) | `known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there` |
+| The signer links only 4,096 blocks | Fixed if the endpoint shows both histories. Open if it serves only the fork there, which only reading every header at each start would show | [long-fork-misleads-the-signer](bugs/long-fork-misleads-the-signer.md) | `outside_the_fault_model_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there` |
 
 ### Leases, the tip and why W stands
 
@@ -403,7 +403,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K130 | It cannot be noticed, since the computation is never sent here. Other types might prevent it, which was not tried | [what-no-check-can-tell](what-no-check-can-tell.md#what-a-client-computes) | None |
 | K137 | No fix is possible offline: the file and the keys are unchanged | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
 | K138 | No fix is possible for a stolen key. Open, and not tried: a removed node's keys stay valid | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | None |
-| K144, the version's number | Open. Numbers for each user would mean nothing to another, so that was not tried | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | `known_issue_the_versions_number_shows_that_another_fund_has_changed` |
+| K144, the version's number | Open. Numbers for each user would mean nothing to another, so that was not tried | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | `outside_the_fault_model_the_versions_number_shows_that_another_fund_has_changed` |
 | K177, and the manual's contradictions | Fixed, but for those that rest on an open bug | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Those in `named_tests.rs` |
 
 ### The checker

@@ -9,4 +9,4 @@
 **What stays open.** A balancer may send the call for the finalized block to one node, and every call for old blocks to one that has followed a fork for over 4,096 blocks. Only reading every header would show that,
 which on mainnet takes hours or days at each start of the signer. A quorum of independent endpoints outvotes such a one. A replay's word on finality has the same limit.
 
-**Tests.** `an_old_block_of_a_long_fork_behind_one_endpoint_is_not_signed`, which fails without the fix, and `known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there`.
+**Tests.** `an_old_block_of_a_long_fork_behind_one_endpoint_is_not_signed`, which fails without the fix, and `outside_the_fault_model_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there`.

@@ -18,4 +18,4 @@ Earlier certificates name the old key, and verify with it as before. No format c
 
 **What remains.** If over half of the signer's endpoints lie, a false chain is signed. Only checking validators' signatures would change that.
 
-**Tests.** `a_restore_replaces_a_lost_chain_key_and_earlier_certificates_stay_valid` and `known_issue_most_endpoints_can_have_a_false_block_signed`.
+**Tests.** `a_restore_replaces_a_lost_chain_key_and_earlier_certificates_stay_valid` and `outside_the_fault_model_most_endpoints_can_have_a_false_block_signed`.

@@ -39,4 +39,4 @@ A machine that is resumed from an image of its memory, with clocks that hide the
 ## Tests
 
 `old_processes_whose_archive_is_slow_answer_nothing_either` and `old_processes_that_wake_beside_a_slow_archive_answer_nothing_either`.
-`known_issue_old_processes_that_reach_nobody_answer_from_the_past` shows what stays.
+`outside_the_fault_model_old_processes_that_reach_nobody_answer_from_the_past` shows what stays.

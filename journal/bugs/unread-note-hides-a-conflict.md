@@ -29,4 +29,4 @@ A client that remembers a version or a W can notice, and every answer names thos
 
 ## Tests
 
-`a_mirror_that_cannot_read_its_note_says_so_and_checks_it_once_it_can`. `known_issue_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive` shows what stays.
+`a_mirror_that_cannot_read_its_note_says_so_and_checks_it_once_it_can`. `outside_the_fault_model_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive` shows what stays.

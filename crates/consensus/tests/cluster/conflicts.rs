@@ -223,7 +223,7 @@ fn a_minority_that_is_trusted_without_the_record_reuses_no_version_and_shows_no_
 }
 
 #[test]
-fn known_issue_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive() {
+fn outside_the_fault_model_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive() {
     let (cluster, _, marks) = only_a_stopped_mirror_remembers();
     let view = cluster.read(0);
     assert_eq!(marks.map(|mark| has(&view, mark)), [false, true]);

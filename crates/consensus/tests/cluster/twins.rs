@@ -99,7 +99,7 @@ fn old_processes_that_wake_beside_a_slow_archive_answer_nothing_either() {
 
 /// To them it is an outage of the archive, in which questions are answered.
 #[test]
-fn known_issue_old_processes_that_reach_nobody_answer_from_the_past() {
+fn outside_the_fault_model_old_processes_that_reach_nobody_answer_from_the_past() {
     let (split, _, mark) = move_all(false, Fault::Gone);
     let answer = eventually("an old process to answer", || (0..3).find_map(|n| split.cluster.try_read(n)));
     assert!(!has(&answer, mark));

@@ -212,7 +212,7 @@ async fn await_missed_quorum(endpoints: &[Url]) {
 
 /// The balancer sends every call for an old block to a node that has followed an abandoned fork for 4,900 blocks.
 #[tokio::test]
-async fn known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there() {
+async fn outside_the_fault_model_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there() {
     let balancer = endpoint(|method, params| match (method, asked(params, 20_000)) {
         ("eth_chainId", _) => json!(U64::from(KEY.chain_id)),
         (_, number @ 100..5000) => block(number, 2),
@@ -222,7 +222,7 @@ async fn known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_t
 }
 
 #[tokio::test]
-async fn known_issue_most_endpoints_can_have_a_false_block_signed() {
+async fn outside_the_fault_model_most_endpoints_can_have_a_false_block_signed() {
     assert_eq!(newest(&[(5, 190, 1), (5, 190, 2), (5, 190, 2)]).await, Ok(Some((127, 2))));
 }
 

@@ -89,6 +89,7 @@ test("an analyst is shown no form that imports or removes funds", async () => {
 
 test("a change that another admin's came before says so, and not that the cluster is down", async () => {
   await edit("clerk");
+  await funds.fill("known");
   await demo.api("users/clerk/funds", JSON.stringify({ funds: ["wide"] }), "PUT");
   await user.press("Save");
   await user.sees("Another admin’s change came first");

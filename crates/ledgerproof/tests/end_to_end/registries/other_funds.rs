@@ -107,7 +107,7 @@ async fn nothing_that_a_limited_user_gets_depends_on_the_wallets_of_other_funds(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_the_versions_number_shows_that_another_fund_has_changed() -> Result<()> {
+async fn outside_the_fault_model_the_versions_number_shows_that_another_fund_has_changed() -> Result<()> {
     let (world, _, ann) = firm().await?;
     let ask = || until("an answer", || cli_as(&world.cluster.manifest, &ann, &["holdings", "Oak"]));
     let before = ask().await?;
