@@ -36,7 +36,7 @@ Four things decided against ordinary files.
 ## Smaller choices
 
 - **No stored horizon.** My first plan had each store remember the name below which it keeps nothing. But 0.6.0 named a day's pieces at random, and a log that begins again reuses low numbers, so new objects could fall below it.
-  A full store now compares an object's time with that of its oldest copy, and declines an older one. A comparison wastes one wave of downloads to learn that.
+  A full store now compares an object's time with those of the copies that would have to go, and declines it unless it is newer. A comparison wastes one wave of downloads to learn that.
 - **The oldest give way beside a folder too.** The alternatives were to stop W or to stop all questions.
 - **A new round's copy may take half the reserve.** Otherwise a disk that is 93% full would keep every entry in its spool, which is larger, in the same reserve.
 - **A round is still written while the stores refuse.** Waiting for them would break the promise of 60 s, and gain nothing.
@@ -48,6 +48,8 @@ Four things decided against ordinary files.
 
 - A store that declined one object as too old was first passed over for the rest of the comparison. With eight transfers at once, an older object's refusal came before a newer one's turn, and the newer lost its second copy. The test showed
   copies of `1, 1, 0, 1, 0, 1, 1, 2, 2`, oldest first. A refusal now holds only for older names.
+- The same test then failed in most runs, with the third newest piece short. I blamed writes that were under way, and made eviction wait for them, which was right and did not help.
+  An old piece was taken if it was newer than the store's oldest copy. That was often a round of 4 KiB, so a newer piece had to go too. Now every copy that would go must be older.
 - I meant to join every round that a store has and no reader reaches. But a comparison also copies a round that is about to lose its slot, and its pieces are then deleted. Joining it would name a false loss for good.
   So a lone round whose parent is in the log is left out.
 - Holding the spools back is not enough if the archive loses a piece before its copy is made: the accounts say that those bytes are archived, so nobody would read them again. A round that finds such a hole now reads the spools from their start.

@@ -42,6 +42,8 @@ pub(crate) struct Share {
     archive: Archive,
     /// The room that the copies take, with those that are being written. It is locked while room is made.
     usage: tokio::sync::Mutex<u64>,
+    /// Each write holds it shared. Which copy is the oldest is known only once those have ended.
+    writes: tokio::sync::RwLock<()>,
     /// The time of the newest object that found no room, and when one last did.
     dropped: parking_lot::Mutex<Option<(Timestamp, Instant)>>,
 }
@@ -58,7 +60,7 @@ impl Share {
     pub fn open(copies: Arc<Copies>, gauge: Gauge, archive: Archive) -> Self {
         let noted = fs::read(copies.dir.join(DROPPED_FILE)).ok().and_then(|text| line::parse(text.get(1..)?));
         let dropped = noted.map(|time| (time, Instant::now())).into();
-        Self { copies, gauge, archive, usage: Default::default(), dropped }
+        Self { copies, gauge, archive, usage: Default::default(), writes: Default::default(), dropped }
     }
 
     /// The copy of an object that `is_new` lets the spools go, so it may take the room that they may.
@@ -69,13 +71,15 @@ impl Share {
         let time = || time_of(&name, &bytes);
         if room > share {
             return self.note_dropped(time()).await.map(|()| Verdict::TooLarge);
-        } else if excess > 0 && !is_new && self.oldest(1).await?.first().is_some_and(|oldest| oldest.time >= time()) {
-            return self.note_dropped(time()).await.map(|()| Verdict::TooOld);
         }
         // What was over the share before is left to `trim`.
         let goal = *usage - excess.min(room);
         while *usage > goal {
-            self.drop_oldest(&mut usage, goal).await?;
+            let old = self.oldest(*usage - goal).await?;
+            if !is_new && old.iter().map(|it| it.time).max() >= Some(time()) {
+                return self.note_dropped(time()).await.map(|()| Verdict::TooOld);
+            }
+            self.give_up(old, &mut usage).await?;
         }
         let space = if excess > 0 { self.space().await? } else { space };
         if is_new {
@@ -84,8 +88,10 @@ impl Share {
             room::check_beside_reserve(space, room)?
         }
         *usage += room;
+        let writing = self.writes.read().await;
         drop(usage);
         let written = self.copies.run(move |copies| copies.write(&name, &bytes)).await;
+        drop(writing);
         if let unused @ 1.. = *written.as_ref().unwrap_or(&room) {
             let mut usage = self.usage.lock().await;
             *usage = usage.saturating_sub(unused);
@@ -107,7 +113,7 @@ impl Share {
             if *usage <= share {
                 return Ok(took);
             }
-            self.drop_oldest(&mut usage, share).await?;
+            self.give_up(self.oldest(*usage - share).await?, &mut usage).await?;
         }
     }
 
@@ -130,10 +136,8 @@ impl Share {
         self.copies.run(move |copies| gauge(&copies.beside)).await
     }
 
-    /// Comes one step nearer to `goal`, or fails.
-    async fn drop_oldest(&self, usage: &mut u64, goal: u64) -> Result<()> {
-        let old = self.oldest((*usage - goal).min(BATCH_BYTES)).await?;
-        ensure!(!old.is_empty(), "the query log's share is taken by copies that are being written");
+    async fn give_up(&self, old: Vec<Old>, usage: &mut u64) -> Result<()> {
+        ensure!(!old.is_empty(), "the query log's copies have yet to be counted again");
         try_join_all(old.iter().map(|it| self.read_back(it))).await?;
         if let Some(time) = old.iter().filter(|it| it.bytes.is_some()).map(|it| it.time).max() {
             self.note_dropped(time).await?;
@@ -154,7 +158,8 @@ impl Share {
     }
 
     async fn oldest(&self, room: u64) -> io::Result<Vec<Old>> {
-        self.copies.run(move |copies| oldest(copies, room)).await
+        drop(self.writes.write().await);
+        self.copies.run(move |copies| oldest(copies, room.min(BATCH_BYTES))).await
     }
 
     async fn note_dropped(&self, time: Timestamp) -> Result<()> {

@@ -303,14 +303,16 @@ pub(crate) async fn add_from(links: &Arc<Links>, pieces: Vec<Piece>, change: imp
 /// [`add_from`] for entries whose source is removed afterwards. It waits until the stores have them.
 pub(crate) async fn move_in(links: &Arc<Links>, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Books> {
     let (has_entries, round) = (!pieces.is_empty(), add_from(links, pieces, change).await?);
-    while has_entries {
+    if !has_entries {
+        return Ok(round.books);
+    }
+    loop {
         match Objects::of(links).replicate(round.objects()).await? {
-            Replication::Done => break,
+            Replication::Done => return Ok(round.books),
             Replication::Lost => bail!("the archive has lost a round that was just written"),
             Replication::Refused => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }
-    Ok(round.books)
 }
 
 /// Makes a round that no reader came to a branch of the log, unless it belongs to it after all. Returns the new head.
