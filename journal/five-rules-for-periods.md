@@ -39,3 +39,5 @@ Of the 109 usual queries that the old tests answered with no limit, 59 now need 
 
 - We took negation for a step of its own. It is planned as `0 - x`, so Tableau's week counted as a shift until a shift by zero was let pass.
 - We meant to put "so far" among the warnings. Then nearly every answer would have had one, and the real ones would have been overlooked.
+- We took an aggregate's first argument for its value. `string_agg` and `array_agg` are planned with their sort keys first, so a digest of events in the order of their blocks was refused.
+  The old check had the same mistake the other way: a block that had been through `array_agg` could be limited past W.

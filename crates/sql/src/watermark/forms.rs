@@ -8,11 +8,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 
 /// Aggregates and windows that give values of their first argument. A correlated lookup is planned as one of them.
-#[rustfmt::skip]
-pub(super) const PICKERS: [&str; 11] = [
-    "min", "max", "lag", "lead", "mode", "percentile_disc", "nth_value", "last_value", "first_value", "array_agg",
-    "sorted_array_agg",
-];
+pub(super) const PICKERS: [&str; 10] =
+    ["min", "max", "lag", "lead", "mode", "percentile_disc", "nth_value", "last_value", "first_value", "array_agg"];
 /// Text with the first few of these `strftime` fields, in this order, sorts as its times do.
 const RISING_FIELDS: [&str; 5] = ["YmdHMS3", "YmdHMS6", "Yj", "Yq", "GV"];
 

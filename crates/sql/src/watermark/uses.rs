@@ -126,7 +126,11 @@ impl Walk<'_> {
                 self.show(&operands.concat());
                 vec![Origin::Other]
             }
-            ("string_agg" | "sorted_string_agg", _) => self.label(operands.concat()),
+            // These have their sort keys among their arguments, and the value last.
+            ("sorted_array_agg" | "sorted_string_agg", [keys @ .., value]) => {
+                self.show(&keys.concat());
+                if name == "sorted_array_agg" { picked(value.clone()) } else { self.label(value.clone()) }
+            }
             _ => self.unlisted(&operands.concat()),
         })
     }

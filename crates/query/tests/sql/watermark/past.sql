@@ -217,6 +217,7 @@ select count(*) from (select max(block) over (partition by token) as last from t
 select count(*) from (select lead(time) over (order by block) as next from blocks) t where next < '2026-02-01'
 select count(*) from (select first_value(block) over (order by block desc) as last from blocks) t where last >= 600
 select count(*) from (select distinct on (token) block_time from transfers order by token, block desc) t where block_time < '2026-02-01'
+select count(*) from (select unnest(array_agg(block order by block)) as b from blocks) t where b <= 600
 select 600 intersect select block from blocks
 select count(*) from blocks where block <= (select case when count(*) > 0 then 600 end from funds)
 

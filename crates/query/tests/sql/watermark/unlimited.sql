@@ -78,3 +78,5 @@ select count(*) from blocks where time > (select max(time) + interval '-1 day' f
 select count(*) from (select block from transfers group by 1) t full join (select block from approvals group by 1) a using (block) where block >= 9
 select block / 1000 * 1000, block - block % 100, floor(block / 100.0), tx_hash || ':' || block, concat_ws('-', block, tx_index) from transfers
 select token, max(block_time) - min(block_time), min(case when amount > 5 then block end), count(distinct (block, tx_index)) from transfers group by 1
+select md5(string_agg(tx_hash::text, '' order by block, tx_index, event_index)), cardinality(array_agg(amount order by block_time)) from transfers
+select token, string_agg(block::text, ',' order by block), array_agg(block order by block) from transfers group by 1
