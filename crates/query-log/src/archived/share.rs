@@ -71,6 +71,8 @@ impl Share {
         let time = || time_of(&name, &bytes);
         if room > share {
             return self.note_dropped(time()).await.map(|()| Verdict::TooLarge);
+        } else if excess > 0 && self.has(name.clone()).await {
+            return Ok(Verdict::Kept);
         }
         // What was over the share before is left to `trim`.
         let goal = *usage - excess.min(room);
@@ -155,6 +157,12 @@ impl Share {
         }
         ensure!(self.archive.get(name).await?.as_ref() == Some(bytes), "the archive does not keep {name}");
         Ok(())
+    }
+
+    /// Two nodes may send the same object, and no room is made for the second.
+    async fn has(&self, name: String) -> bool {
+        drop(self.writes.write().await);
+        matches!(self.copies.run(move |copies| copies.read(&name)).await, Ok(Some(_)))
     }
 
     async fn oldest(&self, room: u64) -> io::Result<Vec<Old>> {

@@ -42,7 +42,8 @@ async fn the_oldest_copies_give_way_and_are_not_fetched_again_until_there_is_roo
     cluster.restart([0], NEW_DISK).await?;
     (0..3).for_each(|nth| cluster.maintain(nth));
     eventually("its copies", async || !cluster.log(0).awaits_copies()).await;
-    assert!(pieces(&cluster).await?.ends_with(&[2; 3]));
+    let copies = pieces(&cluster).await?;
+    assert!(copies.ends_with(&[2; 3]), "{copies:?}");
     eventually("a word of it", async || cluster.problems(1).contains("has filled its share")).await;
 
     (0..3).try_for_each(|nth| cluster.set_share(nth, 99 * SHARE_BYTES))?;
