@@ -13,6 +13,8 @@ found it, its cause, the fix and the wrong guesses.
 - [fuzzing-chain-and-certificates](fuzzing-chain-and-certificates.md): what fuzzing the wire form and certificates found
 - [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
 - [ethereum](ethereum.md): one seam for two chains, what vouches for each stored value, and the finality signer
+- [known-chains](known-chains.md): which chains are taken, and why the warning is derived from the chain's ID
+- [minted-items](minted-items.md): flows of items, and keeping the chains of earlier profiles
 
 ## The ledger
 
@@ -39,6 +41,7 @@ found it, its cause, the fix and the wrong guesses.
 - [query-log-marks-on-witnesses](query-log-marks-on-witnesses.md): a tenth of the writes for a weaker promise, not adopted
 - [race-between-machines](race-between-machines.md): three ways to write to a bucket against 0.4.0, and why the quickest is not the default
 - [fewer-requests](fewer-requests.md): shared looks at the record, and marks in batches, with the monthly cost
+- [query-log-copies](query-log-copies.md): the query log's copies, and its share of each disk
 
 ## Ingest
 
@@ -126,6 +129,10 @@ found it, its cause, the fix and the wrong guesses.
 - [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
 - [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator
 - [slow-nodes](slow-nodes.md): going round a node that is slow but alive
+- [five-rules-for-periods](five-rules-for-periods.md): a complete list for open tables, `--so-far`, and the mark `final`
+- [where-an-export-ends](where-an-export-ends.md): the last block that a file reads, and where to resume
+- [warnings-worded-once](warnings-worded-once.md): where warnings are worded, and why they are strings
+- [negative-balances](negative-balances.md): which are marked, and the fourth format of certificates
 
 ## An auditor's work
 
@@ -137,6 +144,8 @@ found it, its cause, the fix and the wrong guesses.
 - [own-tables](own-tables.md): the types of a user's own columns
 - [bi-tools](bi-tools.md): binary COPY, and keeping DuckDB from rounding
 - [refresh-tokens-in-batches](refresh-tokens-in-batches.md): keeping long refresh tokens out of the record
+- [comparing-by-wallet](comparing-by-wallet.md): where a wallet's balances come from, and how transactions are matched by wallet
+- [rules-for-own-tables](rules-for-own-tables.md): scales, totals and the order of text in a user's own tables
 
 ## Checks and comparisons
 
@@ -168,3 +177,5 @@ found it, its cause, the fix and the wrong guesses.
 - [peers](peers.md): against cryo and Envio
 - [figures-of-0.3.0](figures-of-0.3.0.md): 400 machines, a flood, and ClickHouse
 - [contradictions-in-the-manual](contradictions-in-the-manual.md): where two pages disagreed or a promise had shrunk, and whether the product or the words were wrong
+- [dense-benchmarks](dense-benchmarks.md): benchmarks whose wallets are as busy as the target's, and 0.6.0's figures on them
+- [oracle-in-parts](oracle-in-parts.md): an oracle for 100 billion events

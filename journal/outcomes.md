@@ -3,6 +3,65 @@
 Every bug that has been reported against 0.3.0 or since. A name is that of the script or report that showed it. K1 to K82 and K101 to K189 are those that were compiled from
 this journal and the manual. A test whose name begins with `known_issue_` shows an open bug, and fails once that is fixed.
 
+## Against 0.6.0
+
+Where a row here is about a bug that also has one further down, this one is the later.
+
+### The query log
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+LOGROWS
+
+### Admins' changes and sign-in
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| `close-takes-another-admins-reply`, `implied-id-takes-anothers-close` | Fixed | [close-takes-anothers-reply](bugs/close-takes-anothers-reply.md) | `no_request_is_taken_for_the_repeat_of_another` |
+| `old-token-outlives-its-sign-out` | Fixed | [raised-limit-undoes-a-sign-out](bugs/raised-limit-undoes-a-sign-out.md) | `an_admins_sign_out_voids_the_access_tokens_that_were_issued_before_it`, `sign-in.test.js` |
+| `user-shows-before-it-is-safe` | Fixed. Sessions and passwords are not held back | [user-shows-before-it-is-safe](bugs/user-shows-before-it-is-safe.md) | `without_the_archive_no_user_gains_a_right_and_any_can_lose_one` |
+| A dispute waits behind slow commits | Fixed. All questions wait for its commit | [dispute-waits-behind-slow-commits](bugs/dispute-waits-behind-slow-commits.md) | `no_read_is_confirmed_while_a_dispute_waits_for_its_commit_though_its_finder_dies` |
+| A removed node's keys stay valid (K49, K138) | Fixed for its certificate. `archive.key` and `wrapping.key` stay valid | [removed-nodes-keys-stay-valid](bugs/removed-nodes-keys-stay-valid.md) | `a_removed_nodes_keys_are_refused_under_any_name` |
+| `disabled-admins-import-lands-late` | Fixed, the last second too | [disabled-admins-import-lands-late](bugs/disabled-admins-import-lands-late.md) | `a_request_that_reaches_the_leader_after_its_deadline_is_refused` |
+| `sign-in end` found nobody, once | Fixed. A sign-in failed on a connection that the provider had just closed | [sign-in-end-finds-nobody](bugs/sign-in-end-finds-nobody.md) | `sign-in.test.js` |
+
+### Chains and restores
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| logs-outside-the-root-are-left-out, native-coin-is-a-false-token | Fixed. The chains are refused, and existing clusters warn | [bridged-deposits-are-left-out](bugs/bridged-deposits-are-left-out.md) | `a_chain_whose_holdings_would_be_wrong_is_refused_by_name_and_an_unknown_one_needs_consent` |
+| unexplained-token-is-not-compared | Fixed | [uncompared-token-passed-for-agreement](bugs/uncompared-token-passed-for-agreement.md) | `balances_compares_items_and_tokens_with_only_unexplained_events_and_fails_for_any_that_it_cannot` |
+| A passing failure of the archive passes for damage | Fixed. Rot in a pack is mended a minute later | [passing-failure-passed-for-damage](bugs/passing-failure-passed-for-damage.md) | `an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent` |
+| restore-reuses-a-version | Fixed | [restore-reuses-a-version](bugs/restore-reuses-a-version.md) | `a_restore_that_no_backup_vouches_for_skips_versions` |
+| An original that went back vouches for a stale copy | Fixed | [original-that-went-back-vouched-for-a-copy](bugs/original-that-went-back-vouched-for-a-copy.md) | `an_archive_that_went_back_past_a_copy_does_not_vouch_for_it` |
+| A rehearsal frees another's packs | Not a bug: the loser stops before it reserves or frees | The same | None |
+
+### Holdings, reconciliation and the console
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| A negative balance is certified with no warning | Fixed | [negative-balance-is-not-marked](bugs/negative-balance-is-not-marked.md) | `a_negative_balance_is_marked_and_warned_of_in_every_answer` |
+| The console omits a warning that its certificate has | Fixed | [console-omits-a-warning](bugs/console-omits-a-warning.md) | `certificates_and_packages_have_the_warnings_of_their_answers` |
+| Movements have no key | Fixed | [movements-have-no-key](bugs/movements-have-no-key.md) | `each_movement_has_one_key_of_its_own_in_every_list` |
+| Books with assets in the wrong wallet agree | Fixed, for balances and transactions | [assets-in-the-wrong-wallet-agreed](bugs/assets-in-the-wrong-wallet-agreed.md) | `balances_are_compared_by_wallet_unless_their_sums_are_asked_for` |
+| A difference in a negative balance is immaterial | Fixed | [a-negative-balance-was-immaterial](bugs/a-negative-balance-was-immaterial.md) | `only_an_exclusion_sets_aside_a_difference_in_a_negative_balance` |
+| prices-in-millions-hide-a-break | Fixed, by a check of the figures | [prices-in-millions-hid-a-break](bugs/prices-in-millions-hid-a-break.md) | `a_threshold_above_a_tenth_of_the_value_compared_and_a_days_net_amount_need_consent` |
+| Two cancelling slips pass for netting | Fixed. A net row needs `--netting day` | [two-slips-passed-for-netting](bugs/two-slips-passed-for-netting.md) | `errors_that_cancel_within_a_day_never_show_that_books_are_netted` |
+| A link replaces a closed period's start, and the console's smaller faults | Fixed | [link-replaces-a-periods-start](bugs/link-replaces-a-periods-start.md) | The console's `closed.test.js` and `access.test.js` |
+
+### SQL and users' files
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| month-frame-gives-negative-totals, negative-interval-frames-nothing | Fixed, by refusing such frames | [frame-starts-after-it-ends](bugs/frame-starts-after-it-ends.md) | `a_frame_that_may_start_after_it_ends_is_refused` |
+| month-that-has-not-begun-is-certified, period-counted-from-data-is-certified | Fixed | [month-that-has-not-begun](bugs/month-that-has-not-begun.md) | `a_month_without_its_year_and_a_period_that_is_counted_from_data_are_refused` |
+| An export names a later block than its rows reach | Fixed | [export-names-a-later-block](bugs/export-names-a-later-block.md) | `an_export_names_the_last_block_that_it_reads_and_where_to_resume` |
+| duckdb-orders-amounts-as-text | Not fixed. Each other type gives another wrong answer | [duckdb-orders-amounts-as-text](bugs/duckdb-orders-amounts-as-text.md) | |
+| dates-sort-as-text | Fixed. Text with digits needs `::text` to be ordered | [dates-sort-as-text](bugs/dates-sort-as-text.md) | `it_is_ordered_in_no_way_until_its_type_is_stated` |
+| round-total-is-counted-twice | Fixed. A row that adds up by chance needs `--total-row keep` | [round-total-is-counted-twice](bugs/round-total-is-counted-twice.md) | `a_first_or_last_row_that_is_the_sum_of_the_others_is_refused_whatever_its_label` |
+| One heading turned an own table's check of scales off | The check is withdrawn. Each answer shows every column's type and sum | [rules-for-own-tables](rules-for-own-tables.md#scales) | `an_own_table_has_the_numbers_that_its_cells_hold_whatever_their_format` |
+| K122 | Fixed. Whole amounts before a block need `--unit base`, `--at` or quotation marks | [long-fraction-is-read-as-a-bound](bugs/long-fraction-is-read-as-a-bound.md) | `the_unit_is_asked_for_only_where_it_tells_a_decimal_comma_from_two_cells` |
+
 ## Against 0.5.0
 
 ### Admins' changes and sign-in
@@ -65,7 +124,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 |---|---|---|---|
 | last-whole-copy-is-evicted | Fixed, for eviction and drains. Each drop reads the other copies | [a-size-vouched-for-a-rotten-copy](bugs/a-size-vouched-for-a-rotten-copy.md) | `eviction_keeps_the_last_whole_copy_beside_a_rotten_one` |
 | whole-last-copies-are-deleted | Fixed. A disk that comes back is read in full | [a-late-disk-lost-its-last-copies](bugs/a-late-disk-lost-its-last-copies.md) | `a_disk_that_is_mounted_late_gives_back_files_that_are_listed_in_a_lost_bucket` |
-| rotten-pack-is-never-fetched-again, rotten-record-entry-defeats-restore, rotten-record-entry-stops-w | Fixed. Reading such an object takes 5 s to fail | [rot-in-a-bucket-passed-for-an-outage](bugs/rot-in-a-bucket-passed-for-an-outage.md) | `an_object_that_keeps_failing_while_others_are_read_is_damaged` |
+| rotten-pack-is-never-fetched-again, rotten-record-entry-defeats-restore, rotten-record-entry-stops-w | Fixed. Reading such an object takes 5 s to fail | [rot-in-a-bucket-passed-for-an-outage](bugs/rot-in-a-bucket-passed-for-an-outage.md) | `an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent` |
 | removal-strands-the-last-copies, k109-removal-trusts-a-deleted-pack | Fixed. A removal reads another copy of each of the node's files | [removal-trusted-the-list-of-copies](bugs/removal-trusted-the-list-of-copies.md) | `a_down_nodes_copy_is_the_last_until_another_reads_whole` |
 | K109 | No last copy now goes, and no `check` or `backup` passes, on account of an unread object. No fix is possible once the only copy is deleted | [removal-trusted-the-list-of-copies](bugs/removal-trusted-the-list-of-copies.md#what-cannot-be-fixed) | `check_and_backup_fail_while_a_restore_would_lack_the_record_or_blocks` |
 | K110, `nodes remove --force` | Fixed for a node that is up. No fix is possible for one that is down, since its disk cannot be read. Its files count again on any store | [removal-trusted-the-list-of-copies](bugs/removal-trusted-the-list-of-copies.md) | `not_even_force_removes_a_running_node_before_its_last_whole_copies_are_handed_on` |
@@ -82,7 +141,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| total-is-still-counted-twice, table-with-no-total-is-refused | Fixed | [the entry](bugs/own-table-counts-its-total-twice.md) | `a_total_is_told_by_all_its_columns`, `a_total_is_refused_whatever_its_label` |
+| total-is-still-counted-twice, table-with-no-total-is-refused | Fixed | [the entry](bugs/own-table-counts-its-total-twice.md) | `a_total_is_told_by_all_its_columns`, `a_total_is_told_by_an_exact_label_or_by_its_figures` |
 | refilled-archive-lacks-the-log, check-passes-a-lost-round, damaged-slots-stop-the-log, log-user-misses-entries-of-0.5.0 | Fixed. An idle cluster lists the last slot once a minute | [the entry](bugs/only-copy-of-the-query-log.md) | `a_lost_archive_is_filled_again_unasked`, `a_check_fails_once_for_any_round_that_it_has_put_back`, `every_slot_may_be_damaged`, `its_spans_may_have_any_user` |
 | kept-plan-answers-for-another | Fixed | [the entry](bugs/kept-plan-answers-for-another.md) | `a_table_in_a_later_branch_is_read_at_each_questions_own_bound` |
 | backup-leaves-the-log-unarchived | Fixed | [the entry](bugs/backup-leaves-the-log-unarchived.md) | `a_backup_fails_while_the_archive_takes_no_entries` |
@@ -102,17 +161,17 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | truncated-books-may-overstate | Fixed. Certificates with a policy or transactions have a third format | [truncated-books-may-overstate](bugs/truncated-books-may-overstate.md) | `truncated_parts_cannot_be_more_than_their_movement`, `each_version_is_replayed_under_its_own_rules` |
 | item-with-no-price-is-immaterial | Fixed, at no cost | [item-with-no-price-is-immaterial](bugs/item-with-no-price-is-immaterial.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
 | item-ids-go-unread-under-non-fungible | Fixed. Such IDs are refused, also in right books | [item-ids-go-unread-under-non-fungible](bugs/item-ids-go-unread-under-non-fungible.md) | `an_id_that_a_tokens_rule_would_drop_is_refused` |
-| K127 | Fixed, unless the file shows that it is netted by day. Other files with a net row need `--netting`. No fix is possible for the rest, nor for equal amounts: the bytes are those of right books | [a-days-net-amount](bugs/a-days-net-amount.md) | `errors_that_cancel_within_a_day_pass_for_netting_only_if_the_books_show_it` |
+| K127 | Fixed. Every net row now needs `--netting day` | [a-days-net-amount](bugs/a-days-net-amount.md) | `errors_that_cancel_within_a_day_never_show_that_books_are_netted` |
 | direction-beside-debit-goes-unread | Fixed. A `Dr/Cr` of a running balance must be ignored | [direction-beside-debit-goes-unread](bugs/direction-beside-debit-goes-unread.md) | `a_sign_may_be_written_in_several_ways_but_not_in_two_that_differ` |
 | invented-row-is-immaterial | Fixed. A small slip in a large row is a break until it has its hash | [invented-row-is-immaterial](bugs/invented-row-is-immaterial.md) | `a_pair_with_no_hash_is_immaterial_only_if_both_its_sides_are` |
 | pence-pass-for-pounds | Fixed, at no cost | [pence-pass-for-pounds](bugs/pence-pass-for-pounds.md) | `pence_are_not_pounds` |
 | equal-amounts-are-called-cut | Fixed, at no cost | [equal-amounts-are-called-cut](bugs/equal-amounts-are-called-cut.md) | `the_rows_of_one_side_of_an_internal_transfer_may_split_it_but_not_cancel` |
 | console 6 | Fixed. Small differences that together reach the threshold exit 1 | [small-differences-add-up-to-agreement](bugs/small-differences-add-up-to-agreement.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
 | K128 | Fixed for an amount with one wrong digit, or two swapped. No fix is possible for a reversal, which looks like an invented pair, or for an earlier error, since the file has no opening balance | [mistyped-amount-is-called-a-duplicate](bugs/mistyped-amount-is-called-a-duplicate.md) | `a_mistyped_amount_that_equals_a_nearby_row_is_no_duplicate`, `known_issue_an_entry_and_its_reversal_are_two_breaks` |
-| own-table-counts-its-total-twice | Fixed, but for a round total under an unknown label. A row that adds up by chance must be moved | [own-table-counts-its-total-twice](bugs/own-table-counts-its-total-twice.md) | `a_total_is_refused_whatever_its_label` |
+| own-table-counts-its-total-twice | Fixed for an exact label, and for a first or last row | [own-table-counts-its-total-twice](bugs/own-table-counts-its-total-twice.md) | `a_total_is_told_by_an_exact_label_or_by_its_figures` |
 | own-table-alters-times | Fixed. Ambiguous times are refused | [own-table-alters-times](bugs/own-table-alters-times.md) | `a_time_is_kept_as_it_is_written_or_refused` |
 | K125 | Fixed. A query must name a column of a table of text alone | [own-table-trusts-usual-headings](bugs/own-table-trusts-usual-headings.md) | `a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings` |
-| K126 | Fixed. Such a column needs its type in its heading | [own-table-trusts-usual-headings](bugs/own-table-trusts-usual-headings.md) | `numbers_among_words_or_codes_are_not_left_to_sort_as_text` |
+| K126 | Fixed. Such a column needs its type in its heading | [own-table-trusts-usual-headings](bugs/own-table-trusts-usual-headings.md) | `text_with_digits_is_in_doubt_of_its_order_until_its_type_is_stated` |
 | K136 | Fixed. Certificates of different logs need a link, or a run each | [unlinked-certificates-pass-together](bugs/unlinked-certificates-pass-together.md) | `files_from_before_and_after_a_new_key_belong_to_one_log` |
 | disputed-until-block-is-accepted | Fixed. A block past a certificate's log needs its own proof beside a longer log | [disputed-until-block-is-accepted](bugs/disputed-until-block-is-accepted.md) | `transactions_that_rest_on_a_block_past_their_log_need_that_block_linked_too` |
 | sql-books-count-a-strangers-wallet | Fixed. Such books are refused in SQL | [sql-books-count-a-strangers-wallet](bugs/sql-books-count-a-strangers-wallet.md) | `sql_counts_no_row_of_a_wallet_that_the_fund_does_not_own` |
@@ -160,7 +219,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K187, the outside scripts | Open, and not tried | None | None |
 | K179 | Open. The causes of two of the five failures are still only likely, though an experiment confirmed the mechanism of one. Both were closed in 0.5.0 | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | None |
 | K178 | Fixed for the cause that could be repeated. That of the first failure is unknown | [the entry](bugs/older-disks-fails-now-and-then.md) | `test_one_examination_tests_every_promise_that_needs_no_last_listing` |
-| K186 | Fixed | [the entry](bugs/older-disks-fails-now-and-then.md) | `test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_a_backup_found` |
+| K186 | Fixed | [the entry](bugs/older-disks-fails-now-and-then.md) | The checker's tests of named losses |
 
 ### Moves, restores, the ledger, and finds in later fixes
 
@@ -279,7 +338,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| zero-row-hides-a-round-trip | Fixed. Each fund must show its own netting, and a row of zero shows none. Right books with fewer than two telling rows need `--netting day` | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `one_funds_net_rows_do_not_vouch_for_another_fund` |
+| zero-row-hides-a-round-trip | Fixed. Every net row now needs `--netting day` | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `a_net_row_is_noticed_in_any_fund_and_token` |
 | daily-net-rows-get-false-breaks | Fixed. Its rows are also those of books that omit a round trip, so they are refused until `--netting day` is given. The script is [adapted](patches/daily-net-rows-get-false-breaks.patch) | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `a_days_net_row_stands_for_what_came_and_went` |
 | One fund's amount proves the unit for a file | Fixed. More files need `--unit base` beside a policy | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
 | The formats `[$TEUR]`, `[$kUSD]` and `\-#,##0` | Fixed. An unknown currency in brackets needs `--ignore-text` | [format-hid-a-scale-or-a-sign](bugs/format-hid-a-scale-or-a-sign.md) | `a_format_that_scales_an_amount_is_refused_until_it_is_named` |
@@ -437,15 +496,15 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| A later period that is left out by its label, a pattern or its parts | Fixed. A past hour's label, one made of several columns, or `<>` with an own table's column now needs a limit. One that is counted from data stays open | [later-period-left-out-by-its-label](bugs/later-period-left-out-by-its-label.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `known_issue_a_later_period_that_is_counted_from_data_can_be_left_out` |
-| bracketed-interval-refused | Fixed, at no cost. A negative interval is not refused | [bracketed-interval-is-refused-in-a-frame](bugs/bracketed-interval-is-refused-in-a-frame.md) | `a_frames_offset_may_be_a_fraction_only_over_floats`, `known_issue_a_negative_interval_is_taken_as_a_frames_offset` |
+| A later period that is left out by its label, a pattern or its parts | Fixed, and since by the five rules for periods | [later-period-left-out-by-its-label](bugs/later-period-left-out-by-its-label.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `a_month_without_its_year_and_a_period_that_is_counted_from_data_are_refused` |
+| bracketed-interval-refused | Fixed, and a negative interval is now refused | [bracketed-interval-is-refused-in-a-frame](bugs/bracketed-interval-is-refused-in-a-frame.md) | `a_frames_offset_may_be_a_fraction_only_over_floats`, `a_frame_that_may_start_after_it_ends_is_refused` |
 | guard-in-a-total | Fixed; a `CASE` for each such row | [guard-in-a-total](bugs/guard-in-a-total.md) | `a_guard_reaches_into_a_subquery` |
 | `sql --books` got `limit` at 4.5 million rows | Fixed, at no cost. A list's unused room was charged | [table-of-books-gets-limit](bugs/table-of-books-gets-limit.md) | `the_table_of_books_is_made_in_little_more_memory_than_it_keeps` |
 | K122 | Fixed, unless the chain has an amount of about that size at that block. Short whole amounts before a block need `--at`, and so do long ones that are all far off | [long-fraction-is-read-as-a-bound](bugs/long-fraction-is-read-as-a-bound.md) | `the_fraction_of_a_long_amount_passes_for_no_block` |
 | K123 | Fixed for number formats, and for the usual wordings in a name or on another sheet. Such files need `--ignore-text`, or `::numeric` in an own table. Other wordings stay open | [scale-in-a-name-or-on-a-cover](bugs/scale-in-a-name-or-on-a-cover.md) | `a_scale_in_a_files_name_is_refused_until_it_is_named` |
-| zone-abbreviation-makes-text | Fixed. Notes that mostly start with a date and a time need `::text` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `times_are_not_left_to_sort_as_text_whatever_follows_them` |
-| short-table-is-refused-for-a-total | Open. A fix counted real totals twice, and was undone | [short-table-is-refused-for-a-total](bugs/short-table-is-refused-for-a-total.md) | `known_issue_a_fund_named_total_return_is_refused_as_a_total` |
-| The new checks of scales, times and labels miss some cases, and refuse harmless ones | Open, with no fix tried | [checks-of-words-err-both-ways](bugs/checks-of-words-err-both-ways.md) | `known_issue_a_time_between_a_weekday_and_a_zones_name_is_text` |
+| zone-abbreviation-makes-text | Fixed. Notes that mostly start with a date and a time need `::text` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `text_with_digits_is_in_doubt_of_its_order_until_its_type_is_stated` |
+| short-table-is-refused-for-a-total | Fixed by `--total-row keep` | [short-table-is-refused-for-a-total](bugs/short-table-is-refused-for-a-total.md) | `a_total_is_told_by_an_exact_label_or_by_its_figures` |
+| The new checks of scales, times and labels miss some cases, and refuse harmless ones | Replaced by rules, but for the words that mark a scale in books and prices | [checks-of-words-err-both-ways](bugs/checks-of-words-err-both-ways.md) | `text_with_digits_is_in_doubt_of_its_order_until_its_type_is_stated` |
 | `sign-in end` found nobody, once, in a console test | Open, and its cause is unknown | [sign-in-end-finds-nobody](bugs/sign-in-end-finds-nobody.md) | None |
 | `slow-stores-are-asked-for-whole-pages`, again | Open, and its cause is not traced | [independent-check-of-0.6.0](independent-check-of-0.6.0.md) | None |
 | A copy was restored while the archive's folder was not mounted, or had been made anew | Fixed. A backup from before a move needs `--accept-older-copy` once the old place is deleted | [journal](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away` |
@@ -539,7 +598,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | file-slips-are-certified, K16 | Fixed; no fix is possible for digits that were lost from books which then agree | [file-slips-are-certified](bugs/file-slips-are-certified.md) | `text_on_any_line_of_books_is_refused_until_it_is_named`, `a_block_with_a_bare_comma_is_refused_in_any_row_and_layout`, `digits_that_a_spreadsheet_saved_as_zeros_make_no_break`, `no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated` |
 | Twelve faults of the console of 0.4.0, and a workbook's date beside `--at` | Fixed | [console-hides-its-scope](bugs/console-hides-its-scope.md) | `console/test/scope.test.js` |
 | unread-token-has-no-warning (found by an independent test) | Fixed | [unread-token-has-no-warning](bugs/unread-token-has-no-warning.md) | `the_transfers_of_an_unread_token_are_warned_of_and_counted_by_a_replay` |
-| Five spellings of an end past W pass the new rule | Fixed; counts of rows and a look back to one row cannot be | [limit-rule-has-gaps](bugs/limit-rule-has-gaps.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is_answered` |
+| Five spellings of an end past W pass the new rule | Fixed. An answer that counts rows is marked as so far | [limit-rule-has-gaps](bugs/limit-rule-has-gaps.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `an_answer_is_final_only_if_all_its_tables_are_closed` |
 | A refusal names `rows.block` for a table function | Fixed | [refusal-names-a-hidden-alias](bugs/refusal-names-a-hidden-alias.md) | `a_call_is_closed_by_its_own_end_or_by_the_condition_that_its_refusal_names` |
 | Books agree although a comment or a cover sheet scales them | Fixed | [text-beside-the-cells-is-unread](bugs/text-beside-the-cells-is-unread.md) | `another_sheet_that_holds_anything_is_passed_over_only_if_the_tables_is_named`, `a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named` |
 | `0,5` is read as 0 at block 5 | Fixed, but for a long fraction after a whole part | [fraction-is-read-as-a-bound](bugs/fraction-is-read-as-a-bound.md) | `an_amount_with_a_bare_comma_passes_for_no_other_column` |
@@ -606,7 +665,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | `status` showed an endpoint's key that came as a field's name | Fixed | [key-as-a-fields-name](bugs/key-as-a-fields-name.md) | `false_logs_stop_w…` |
 | Errors that cancel, or are spread over many rows, passed a reconciliation | Fixed | [errors-that-cancel-pass](bugs/errors-that-cancel-pass.md) | `an_error_within_a_transaction…`, `neither_many_rows…` |
 | `funds import --add` moved a wallet's start to block 0 | Fixed | [add-moves-a-wallets-start](bugs/add-moves-a-wallets-start.md) | `a_balance_that_joins_or_leaves…` |
-| A user's table of text lost its first row, and `9 USD` sorted after `10 USD` | Refused now; in no release | [own-table-loses-its-first-row](bugs/own-table-loses-its-first-row.md) | `numbers_with_units_are_not_left_to_sort_as_text` |
+| A user's table of text lost its first row, and `9 USD` sorted after `10 USD` | Refused now; in no release | [own-table-loses-its-first-row](bugs/own-table-loses-its-first-row.md) | `text_with_digits_is_in_doubt_of_its_order_until_its_type_is_stated` |
 | W and changes stop if only the leader cannot reach the archive | Fixed before any release | [leader-keeps-its-place-without-the-archive](bugs/leader-keeps-its-place-without-the-archive.md) | `a_leader_that_alone_cannot_reach_the_archive_hands_over` |
 | A user who loses one fund is told that the token is revoked | Fixed; SQL still gives 403 with that text | [narrowed-user-is-told-token-is-revoked](bugs/narrowed-user-is-told-token-is-revoked.md) | `a_question_whose_user_loses_a_fund_is_to_be_asked_again_and_the_token_is_not_refused` |
 | A starved cluster founds its ledger again and again | Fixed before any release | [starved-start-founds-again](bugs/starved-start-founds-again.md) | `a_bare_quorum_keeps_its_generation_while_one_of_it_stalls` |
