@@ -19,7 +19,7 @@ from checker.queries import QUERIES, WIDE, Rows, Scope
 
 
 def bounds(case: Case) -> Verdicts:
-    """A certified answer names a block of the chain, and the one that was asked for."""
+    """A certified answer names a block of the chain, and the one that was asked for. Only then is it final."""
     for entry in case.history.entries:
         if entry.bounded:
             yield entry, _bound_fault(case, entry)
@@ -31,6 +31,10 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
         return f"answered at {block}"
     if "cursor" in entry.ask and [reply[name] for name in ("block_hash", *PINS)] != entry.ask["note"]["of"]:
         return "its bound is not that of the first page"
+    if entry.kind in ("holdings", "wallets", "statement", "movements") and "cursor" not in entry.ask:
+        is_final = reply["certified"] and not entry.ask.keys().isdisjoint({"at", "period"})
+        if reply["final"] != is_final:
+            return f"final should be {is_final}"
     if not reply.get("certified", True):
         allowed = "provisional" in entry.ask or entry.ask.get("note", {}).get("orphanable")
         return None if allowed else "not certified, though nobody allowed that"

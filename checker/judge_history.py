@@ -64,6 +64,13 @@ def question_of(entry: Entry) -> str | None:
     return json.dumps([entry.kind, pinned(entry)], sort_keys=True) if is_settled else None
 
 
+def differ_again(entry: Entry, earlier: Entry) -> str | None:
+    """Compares two answers to one question. If just one named its block, `final` differs, and so does a cursor."""
+    if ("at" in entry.ask) == ("at" in earlier.ask):
+        return differ(entry.reply, earlier.reply)
+    return differ(*(it.reply | {"final": None, "next": bool(it.reply.get("next"))} for it in (entry, earlier)))
+
+
 def same_answer_again(case: Case) -> Verdicts:
     """One question at one block and the same versions has one answer, in every field."""
     first: dict[str, Entry] = {}
@@ -71,7 +78,7 @@ def same_answer_again(case: Case) -> Verdicts:
         if question := question_of(entry):
             earlier = first.setdefault(question, entry)
             if earlier is not entry:
-                yield entry, differ(entry.reply, earlier.reply)
+                yield entry, differ_again(entry, earlier)
 
 
 def registries_survive(case: Case) -> Verdicts:

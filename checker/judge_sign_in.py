@@ -39,11 +39,14 @@ def group_rights(case: Case) -> Verdicts:
         possible = {
             change.ask["note"]["fund"] for change in settings if last <= change.sent and change.may_precede(probe)
         }
+        # A change takes the old fund away at its commit, and gives the new one only once the archive has it.
+        grants = [[fund] for fund in possible] + [[]] * (len(possible) > 1)
         if probe.kind == "session" and probe.answered:
             rights = [probe.reply[name] for name in ("name", "role", "funds")]
-            is_right = any(rights == [probe.ask["note"]["person"], "analyst", [fund]] for fund in possible)
+            is_right = any(rights == [probe.ask["note"]["person"], "analyst", funds] for funds in grants)
         else:
-            is_right = any(probe.status == (200 if fund == probe.ask.get("fund", fund) else 403) for fund in possible)
+            asked = {probe.ask["fund"]} if "fund" in probe.ask else set()
+            is_right = any(probe.status == (200 if asked <= set(funds) else 403) for funds in grants)
         yield probe, None if is_right else f"got {probe.status} {probe.reply}, with the rights to {sorted(possible)}"
     for entry in case.history.of("finish_login"):
         if GROUP not in entry.traits and not entry.undecided:

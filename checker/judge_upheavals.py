@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from checker.case import Case, Verdicts, differ
 from checker.history import Entry, Json
-from checker.judge_history import question_of
+from checker.judge_history import differ_again, question_of
 
 GROWING = {"periods": "periods", "abis": "abis", "keys": "cluster_keys"}
 """The listings from which nothing ever goes, with the names of their rows."""
@@ -58,7 +58,7 @@ def _outlives(case: Case, before: float, after: float) -> Verdicts:
         if not entry.answered or entry.sent < after:
             continue
         if (question := question_of(entry)) and question in answers:
-            yield entry, differ(entry.reply, answers[question].reply)
+            yield entry, differ_again(entry, answers[question])
         elif entry.kind in listings:
             lost = _names(listings[entry.kind], GROWING[entry.kind]) - _names(entry, GROWING[entry.kind])
             yield entry, f"it lacks {sorted(lost)}" if lost else None

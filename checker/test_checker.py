@@ -333,6 +333,20 @@ class DoctoredRecords(unittest.TestCase):
     def test_an_answer_that_changes_in_a_minor_field(self) -> None:
         self.caught(judge_history.same_answer_again, "holdings", lambda e: add_one(e.reply["undecoded"], "tokens"))
 
+    def test_an_answer_that_is_wrongly_final_or_so_far(self) -> None:
+        self.caught(
+            judge_answers.bounds,
+            "holdings",
+            lambda e: e.reply.update(final=True),
+            lambda e: not e.ask.keys() & {"at", "period", "cursor"} and e.bounded,
+        )
+        self.caught(
+            judge_answers.bounds,
+            "holdings",
+            lambda e: e.reply.update(final=False),
+            lambda e: "at" in e.ask and "cursor" not in e.ask and e.bounded and e.reply["certified"],
+        )
+
     def test_a_lost_import_or_abi(self) -> None:
         self.caught(judge_history.registries_survive, "funds", lambda e: e.reply.update(funds_version=1))
         self.caught(judge_history.registries_survive, "status", lambda e: e.reply.update(funds_version=1))
@@ -439,6 +453,12 @@ class DoctoredRecords(unittest.TestCase):
     def test_rights_that_a_group_does_not_have(self) -> None:
         self.caught(judge_sign_in.group_rights, "session", lambda e: e.reply.update(funds=None))
         self.caught(judge_sign_in.group_rights, "session", lambda e: e.reply.update(role="admin"))
+
+        def meets_no_change(probe: Entry) -> bool:
+            changes = self.honest.of("set_sign_in")
+            return probe.answered and all(change.done < probe.sent or probe.done < change.sent for change in changes)
+
+        self.caught(judge_sign_in.group_rights, "session", lambda e: e.reply.update(funds=[]), meets_no_change)
         for kind in ("session_holdings", "finish_login"):
             self.caught(judge_sign_in.group_rights, kind, lambda e: setattr(e, "status", 200), lambda e: not e.answered)
 
