@@ -11,7 +11,12 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-LOGROWS
+| [A round without a copy took the whole query log](bugs/uncopied-round-takes-the-whole-log.md) | Fixed | [design](query-log-copies.md) | `rounds_that_no_store_takes_stay_in_the_spools_and_outlive_the_archive` |
+| [The log's copies filled the stores](bugs/logs-copies-fill-the-stores.md) | Fixed | [design](query-log-copies.md) | `the_oldest_copies_give_way_and_are_not_fetched_again_until_there_is_room` |
+| [A new disk was ready before the log's copies](bugs/ready-before-the-logs-copies.md) | Fixed | [design](query-log-copies.md) | `a_new_disk_is_ready_only_with_its_copies_so_all_may_be_replaced_in_turn` |
+| [Failed rounds filled the spools with files](bugs/failed-rounds-fill-the-spools.md) | Fixed | | `an_archive_that_takes_no_writes_ends_no_further_streams` |
+| [The checker excused any named loss](bugs/checker-excuses-any-named-loss.md) | Fixed | | `test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_was_archived` |
+| [A total restart names a possible loss](bugs/possible-losses-that-are-not-real.md) | No fix is possible | | `the_time_is_named_if_every_disk_goes_back_while_the_archive_is_out_of_reach` |
 
 ### Admins' changes and sign-in
 
