@@ -27,5 +27,8 @@ they are reported, and count again if they come right.
 **Cost.** Rot in a pack is mended a minute later. Rot in the record's last entry of a stopped cluster, or in `owner`, now waits for the operator, who replaces the object with an empty one.
 The message says so.
 
+The first full run of the checks failed in `in_a_bucket::a_restore_refuses_to_shut_out…`, which rots MinIO's own files. The restore was still refused, but with the new message, which that test now expects of a bucket.
+Its twin on a folder still shows that damaged packs are counted.
+
 **Tests.** `an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent`, `an_answer_to_a_roll_call_that_cannot_be_read_does_not_pass_for_silence`,
 `a_pack_that_the_bucket_does_not_serve_for_a_while_is_not_called_damaged` and `an_object_that_cannot_be_read_is_neither_damage_nor_absence`.

@@ -237,7 +237,9 @@ async fn a_restore_refuses_to_shut_out_the_only_disks_that_have_certified_blocks
     let (backup, acknowledged) = (it.back_up().await?, it.make_changes().await?);
     it.world.cluster.kill()?;
     it.tamper(|stored| files_in(&stored.join("files"))?.iter().try_for_each(flip_middle_byte)).await?;
-    assert_not_restored(it.restore("refused", &[text(&backup)]), "that the old cluster's disks have");
+    // MinIO fails a read of what has rotted, and a failure does not show that an object is damaged.
+    let refusal = if it.bucket.is_some() { "keeps failing to serve" } else { "that the old cluster's disks have" };
+    assert_not_restored(it.restore("refused", &[text(&backup)]), refusal);
     it.tamper(|stored| Ok(fs::remove_dir_all(stored.join("files"))?)).await?;
     assert_not_restored(it.restore("refused", &[text(&backup)]), "that the old cluster's disks have");
     let restored = it.restore("accepted", &[text(&backup), "--accept-missing-blocks"])?;
