@@ -66,7 +66,7 @@ async fn notices(world: &World, sql: &str) -> Result<Vec<String>> {
 async fn a_negative_balance_is_marked_and_warned_of_in_every_answer() -> Result<()> {
     let world = overdrawn().await?;
     let keys = cli(&world.cluster.manifest, &["sql", "select movement_id from movements('Oak') order by 1"]).await?;
-    assert_eq!(keys["rows"], json!([["100-0-0-0"], ["200-0-0-0"]]));
+    assert_eq!(keys["rows"], json!([["100-0-0-0"], ["200-1-0-0"]]));
     for (fund, is_negative) in [("Oak", true), ("Elm", false)] {
         for question in [
             "holdings FUND --at 255",

@@ -199,7 +199,7 @@ test("an admin changes a group's funds and an analyst's, and signs a person out"
     ["north Analyst", ann],
     ["temp", token],
   ]) {
-    await page.getByRole("row", { name }).getByRole("button").click();
+    await page.getByRole("row", { name }).getByRole("button", { name: "Edit" }).click();
     await page.getByLabel("Funds, one on each line").fill("wide\n");
     await user.photograph("access");
     await user.press("Save");
