@@ -284,14 +284,15 @@ async fn the_note_of_a_change_says_no_success_unless_the_log_has_its_outcome() -
     // On a busy machine the node may give up before the client does.
     let hang_up = || async {
         let name = format!("user-{}", rand::random::<u32>());
-        let is_committed = || async {
-            let users = client.get("/v1/users", &[]).await?.ok()?.to_string();
-            require(users.contains(&name), users)
+        let are_waiting = |count: u64| async move {
+            let archive = client.get("/v1/status", &[]).await?.ok()?["archive"].take();
+            require(archive["waiting_changes"] == count, archive.to_string())
         };
+        until("earlier changes to be recorded", || are_waiting(0)).await?;
         it.set_gone(true)?;
         tokio::select! {
             _ = client.add_analyst(&name) => {}
-            committed = until("the commit", is_committed) => committed?,
+            committed = until("the commit", || are_waiting(1)) => committed?,
         }
         it.set_gone(false)?;
         let both_entries = || async {
