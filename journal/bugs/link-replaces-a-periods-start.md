@@ -27,7 +27,7 @@ The remark now covers both ends.
 | A hash in the top box left the period, and so showed today's decimals | The box keeps the period. The page offers later blocks if it finds nothing |
 | "Remove a fund" did not ask | It asks |
 | The preview of a close passed a name that is taken | The preview runs the ledger's own check on a copy of the periods |
-| A wallet that left and came back counted twice | `/v1/funds` also gives `addresses`. `wallets` still counts rows, as programs were told |
+| A wallet that left and came back counted twice | `/v1/funds` also gives `addresses`, where those are fewer. `wallets` still counts rows, as programs were told. At first every entry had the new field, which broke a script that compares whole entries |
 | A change that another came before read as an outage | It has its own headline. The code stays `unavailable`, since programs should repeat it |
 | A wait gave up at a gap | It names the gap and goes on |
 | "The beginning" was previewed as a day in 1969 | That stand-in is sent only where a period's own start must be overridden |

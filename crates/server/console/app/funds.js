@@ -8,12 +8,12 @@ import { load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
-/** @typedef {{ fund: string, addresses: number }} Fund */
+/** @typedef {{ fund: string, wallets: number, addresses?: number }} Fund */
 
 /** @type {Column<Fund>[]} */
 const COLUMNS = [
   { title: "Fund", cell: ({ fund }) => h("a", { href: hrefAtBound("fund", { fund }) }, text(fund)) },
-  { title: "Wallets, past and present", numeric: true, cell: ({ addresses }) => count(addresses) },
+  { title: "Wallets, past and present", numeric: true, cell: ({ wallets, addresses }) => count(addresses ?? wallets) },
 ];
 
 /** @type {(period: string, signal: AbortSignal) => Promise<{ funds: Fund[], funds_version: number }>} */
@@ -21,7 +21,7 @@ async function fundsOfPeriod(period, signal) {
   const body = JSON.stringify({ sql: "select fund, count(distinct wallet) from funds group by fund", period });
   /** @type {SqlAnswer} */
   const { rows, funds_version } = await get("sql", { body, signal });
-  return { funds: rows.map(([fund, wallets]) => ({ fund: String(fund), addresses: Number(wallets) })), funds_version };
+  return { funds: rows.map(([fund, wallets]) => ({ fund: String(fund), wallets: Number(wallets) })), funds_version };
 }
 
 /** @type {Page} */

@@ -45,8 +45,9 @@ struct FundEntry {
     fund: String,
     /// Its rows in the table `funds`.
     wallets: usize,
-    /// The different wallets among those.
-    addresses: usize,
+    /// The different wallets among those, if some wallet has several rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    addresses: Option<usize>,
 }
 
 /// The funds that the user may see.
@@ -54,7 +55,7 @@ struct FundEntry {
 async fn list_funds(Caller { user, view }: Caller, _: Params<NoParams>) -> Json<FundList> {
     let visible = view.funds.iter(view.funds.version).filter(|(fund, _)| user.may_see(fund));
     let entry = |(fund, rows): (&str, Arc<[ledger::Ownership]>)| {
-        let addresses = rows.chunk_by(|a, b| a.wallet == b.wallet).count();
+        let addresses = Some(rows.chunk_by(|a, b| a.wallet == b.wallet).count()).filter(|&it| it < rows.len());
         FundEntry { fund: fund.to_owned(), wallets: rows.len(), addresses }
     };
     let funds = block_in_place(|| visible.map(entry).collect());
