@@ -18,6 +18,13 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [The checker excused any named loss](bugs/checker-excuses-any-named-loss.md) | Fixed | | `test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_was_archived` |
 | [A total restart names a possible loss](bugs/possible-losses-that-are-not-real.md) | No fix is possible | | `the_time_is_named_if_every_disk_goes_back_while_the_archive_is_out_of_reach` |
 
+### Stalls
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| slow-syncs-everywhere-stop-reads | Open, and not tried. The leader's refusal of reads after 10 s without a commit is now only a backstop for disputes | | |
+| unknown-rate-limit-starves-w, short-list-of-receipts-stops-w | Open, and not tried | | |
+
 ### Admins' changes and sign-in
 
 | Bug | Outcome | Journal | Test |
