@@ -70,7 +70,7 @@ The tests of the `ledgerproof` crate share nothing, so each is a job. Other prog
 must report that so many passed. The programs come from `cargo metadata`, so one that is never built fails the run. Compilers run at niceness 19, below a node's background threads.
 
 These figures are from one run on eight cores of a busy machine, with nodes of two cores. Several jobs failed in it on changes that were then half made, and it was stopped before the
-last five slowed scenarios had ended. The clean build was timed by itself, and clippy not at all.
+last three slowed scenarios had ended. The clean build was timed by itself, and clippy not at all.
 
 | Jobs | Seconds, added up | CPU-seconds | The longest test |
 |---|---|---|---|
@@ -92,3 +92,6 @@ model and the ledger's tests fit in there. The jobs that need the program or Dat
 
 **Wrong guesses.** I expected DataFusion to be most of the build. All libraries together were 1,100 of 3,620 s, our own 1,250, and the test programs the rest. I also took scenarios for jobs that mostly
 wait. Each keeps one or two cores busy, and together they cost more than the build.
+
+**Not explained.** `no_route_makes_more_of_a_body…` failed once in that run, since its endless upload was never charged. It then passed twice with a node of two cores and twice with one.
+Its probe and its upload together need more than the user may hold, so the probe may have caused the upload's refusal. That is read, and not shown.

@@ -26,3 +26,29 @@ independent test then ran release builds alternately, three times each. Of about
 after it. The nodes sent 2.6 to 4.2 GiB before, and 77 to 225 MiB after. It was not run again at 11 billion events.
 
 **Test.** `a_scan_whose_holders_are_all_slow_stays_with_them`.
+
+## Again in 0.6.0: too many scans computed at once
+
+**How it showed.** In the same test, the nodes now sent little, but the median question about a wallet took seconds.
+
+**Cause.** Each scan that is not a look-up has a thread at niceness 10, and their number was bounded only for memory and for reads. An independent test counted about 65 runnable on the stores' core.
+Each has a tenth of a look-up's weight, so together they outweighed it sevenfold.
+
+**Fix.** A scan takes one of as many permits as there are cores, for each stretch that it computes. It holds none while it waits for a disk, a peer or the archive.
+
+| Rejected | Why |
+|---|---|
+| Fewer scans under way | A scan of the archive mostly waits, and needs dozens at once |
+| Permits for upkeep too | A rollup's step can be long, and scans that questions wait for would queue behind it |
+| Waiting for the permit as a future | The last permit could go to a step whose scan itself waits for one to be polled. So the thread waits |
+
+**Measured** with debug builds, side by side on three cores each, twice.
+
+| | Median | Unanswered in 10 s | New funds answered in 35 s |
+|---|---|---|---|
+| 0.6.0 | 3.16 and 4.31 s | 2 of 279, and 2 of 301 | 4 and 2 |
+| With permits | 0.18 and 0.15 s | 1 of 347, and 1 of 315 | 2 and 1 |
+
+**Cost.** On a starved core the scans get less, as the last column shows. One question in each run still went unanswered, and why was not traced. It was not measured on idle cores or with release builds.
+
+**Test.** `all_scans_may_wait_at_once_but_only_one_for_each_core_computes`. Without the permit, 40 computed at once on four cores.
