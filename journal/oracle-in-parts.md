@@ -13,7 +13,7 @@ A part has totals by mark, changes or fingerprints by owner, and the legs of the
 use the same code. Marks' hashes are filled in afterwards, since a block's hash is known only once all before it are linked.
 
 **Checks.** One thread on a prepared folder and seven on an empty one give equal oracles and equal checkpoint files, in both details. One amount that is wrong by 1 changes the answers of its fund, its wallet and the
-total from its mark on, and none before. [The figures](dense-benchmarks.md) have its speed.
+total from its mark on, and none before. It has judged benchmarks of 3 million events. Its speed has not been measured.
 
 **What a brief oracle cannot judge yet.**
 

@@ -18,10 +18,18 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [The checker excused any named loss](bugs/checker-excuses-any-named-loss.md) | Fixed | | `test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_was_archived` |
 | [A total restart names a possible loss](bugs/possible-losses-that-are-not-real.md) | No fix is possible | | `the_time_is_named_if_every_disk_goes_back_while_the_archive_is_out_of_reach` |
 
+### Finds in the fixes
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| `resume_after` past the rows; two false marks of `final`; a decimal comma after a no-break space; two misread totals; text that is ordered after `USING` | Open. No fix has been tried | [check-of-the-rules](check-of-the-rules.md) | |
+| A rank by a period is answered | Open. A fix is written | The same | |
+
 ### Stalls
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| `slow-stores-are-asked-for-whole-pages`, again | Fixed: too many background scans computed at once. One question in about 300 still times out | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `all_scans_may_wait_at_once_but_only_one_for_each_core_computes` |
 | slow-syncs-everywhere-stop-reads | Open, and not tried. The leader's refusal of reads after 10 s without a commit is now only a backstop for disputes | | |
 | unknown-rate-limit-starves-w, short-list-of-receipts-stops-w | Open, and not tried | | |
 

@@ -95,3 +95,29 @@ wait. Each keeps one or two cores busy, and together they cost more than the bui
 
 **Not explained.** `no_route_makes_more_of_a_body…` failed once in that run, since its endless upload was never charged. It then passed twice with a node of two cores and twice with one.
 Its probe and its upload together need more than the user may hold, so the probe may have caused the upload's refusal. That is read, and not shown.
+
+### Whole runs
+
+| Run | Cores | Seconds | CPU-seconds | Outcome |
+|---|---|---|---|---|
+| The first with all fixes of 0.6.0's bugs, on libraries that were built, on a busy machine | 17 | 1,409 | 18,500 | 21 jobs failed, and it was stopped during the last |
+| bf0e0857, from a clean clone, on an idle machine | 32 | 934 | 23,500 | Passed. The build took 372 s and 5,350 CPU-s |
+
+**Twelve minutes is missed.** The arithmetic took CPU-seconds from a machine that was half idle. With all 32 virtual cores busy, the same jobs take a fifth to a quarter more, and 23,500 alone fill 735 s. The load reached 88.
+So the order of jobs has little left to give, and the CPU time must fall. The build, the end-to-end tests, the two SQL suites, the simulation and clippy are over half of it. Building DataFusion's hottest crates with
+optimisation, and sharing clusters among read-only tests, have not been tried.
+
+The first run's failures had these causes:
+
+| Jobs | Cause |
+|---|---|
+| Twelve scenarios, and the checker's tests | [The checker knew neither `final` nor rights that wait](bugs/checker-knew-neither-final-nor-held-rights.md) |
+| `stored::` | A fault of the product: [an aggregate's value was taken from its sort keys](five-rules-for-periods.md#wrong-guesses) |
+| The query log's, with slow syncs | A fault of the product: [a newer copy gave way to an older one](query-log-copies.md#wrong-guesses) |
+| A restore from rotten packs in a bucket | [It has a new refusal](bugs/passing-failure-passed-for-damage.md) |
+| The note of a change whose client hangs up | The test saw the commit by the new user's being listed, which was the bug. It now reads `waiting_changes` |
+| Negative balances, and two of the console's files | Three new or changed tests had a guessed index, a guessed W, and a selector that a new button also matched |
+| Clippy | A loop with a constant condition |
+
+`no_route_makes_more_of_a_body…` failed once in five runs on a starved machine: its upload was never seen to be charged. The guess is a race. Its probe holds 135 MiB, and if that is so when the upload's last lines arrive,
+the upload is the one that is refused. 32 further runs, up to twenty at once, passed without showing that, and two more were cut off after 70 s. So the cause is not confirmed, and the test is unchanged.
