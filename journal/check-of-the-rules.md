@@ -2,7 +2,7 @@
 
 Models that had not written the code tested it and reviewed its changed tests. The tests ran on a release build of 08606782, for about a quarter of an hour, so they covered far less than they set out to.
 
-## Wrong answers, all open
+## Finds, all open
 
 Each was shown beside a control that passes. None has an expected-failure test yet. Paths are under `crates/`.
 
@@ -62,13 +62,28 @@ by anything but a bare block or time a label, which no filter may use. The 31 te
 
 The tester noted in passing that a column which `USING` or `INTERSECT` makes is sorted as text, if the other side comes first. That was not written up with a control.
 
+### 9. A restore with a backup can reuse a version's number
+
+Take a backup and a copy of the archive, import funds, put the copy back at the archive's own path, and restore with that backup. It exits 0, and the next import gives fund list 2 other content. With no backup, versions skip.
+
+Cause: `setup/src/restore.rs:193` lets the backup vouch for that archive. Skipping in every restore should mend it.
+
+### 10. One analyst fills the query log's share with short questions
+
+On disks of 64 MiB, statements of 435 random characters filled it in 23 to 59 s, and none was refused. Compressible ones did not. W went on, and `status` said so. When the archive was then lost, one run lacked 4,858 of 39,306 entries,
+all named as losses, and another lacked none.
+
+Cause: `query-log/src/allowance.rs` leaves 256 compressed bytes of each request uncounted. [That was a choice](query-log-copies.md#smaller-choices), but the promise was that no user can fill the share quickly.
+
 ## What held
 
+- All 1,625 questions kept their entries through five scenarios: repeated loss of the archive, its going back, the loss of a zone, disks replaced in turn, and an upgrade from 0.6.0.
+- Three restores and one `set-archive` lost nothing to passing 503s. Additions were held and removals were not, and waiting changes survived an upgrade. Refused and unknown chains behaved as documented in `init`, `demo` and `signer`.
 - About 90 other forms of SQL and 17 prepared executions gave no wrong `final`. 420 frames of intervals matched PostgreSQL, and 193 others a count by brute force. 46 orderings of guessed text were refused.
 - 70 books and 50 files of transactions, by wallet or summed, matched the tester's own oracle. So did 30 cases of netting, and the threshold's boundary.
 - 165 certificates and a package passed both verifiers, with equal counts of negative balances. 626 movements had unique and stable keys.
 
-Not tried: the console, workbooks, Parquet's metadata, wide queries, refused chains, `period diff`, and forged or earlier certificates.
+Not tried: the console, workbooks, Parquet's metadata, wide queries, `period diff`, forged or earlier certificates, receipts and repeats, a removed node's keys, sign-outs, disputes, moving the archive, and the allowance for long statements.
 
 ## The scripts of earlier faults
 
