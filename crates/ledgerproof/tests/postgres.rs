@@ -618,9 +618,9 @@ async fn psycopg_and_pandas_work() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs a python3 on PATH with the packages of .ci/requirements.txt"]
+#[ignore = "needs VERIFIER_PYTHON, with the packages of .ci/requirements.txt"]
 async fn adbc_duckdb_and_supersets_charts_work() -> Result<()> {
-    run_client("python3", &["tools.py"]).await
+    run_client(&std::env::var("VERIFIER_PYTHON").context("VERIFIER_PYTHON")?, &["tools.py"]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
