@@ -4,9 +4,9 @@ use crate::HoldingsError;
 use crate::cpu::{blocking_unless_small, compute};
 use crate::definition::{Definition, Key, Name};
 use crate::file::Head;
-use crate::scan::CATCH_UP;
+const CATCH_UP: std::time::Duration = std::time::Duration::from_secs(3);
 use crate::section::{self, SectionHead};
-use crate::shard::Shard;
+use accounts::token_range::TokenRange;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -41,7 +41,7 @@ impl Definitions {
     pub fn new(cache_bytes: u64) -> Self {
         Self {
             newest: RwLock::default(),
-            others: cache(cache_bytes, |_, it: &Arc<Definition>| size_of_val(&*it.stakes) + size_of_val(&*it.inner)),
+            others: cache(cache_bytes, |_, it: &Arc<Definition>| size_of_val(&*it.stakes)),
         }
     }
 
@@ -101,7 +101,7 @@ impl Sections {
     }
 
     /// A shard of each key's section. One key is a look-up, and is kept. Many are a sweep, which would only evict those.
-    pub async fn read(&self, file: &File, keys: &[Key], shard: Shard) -> Result<Vec<Bytes>, HoldingsError> {
+    pub async fn read(&self, file: &File, keys: &[Key], shard: TokenRange) -> Result<Vec<Bytes>, HoldingsError> {
         let head = self.head(file).await?;
         let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
         let stored = match &ranges[..] {
@@ -126,7 +126,9 @@ impl Sections {
     pub async fn size_without_items(&self, file: &File, key: Key) -> Result<usize, HoldingsError> {
         let head = self.head(file).await?;
         let range = head.find(key)?;
-        let Some((_, shards)) = self.finest(file, &head, &range, Shard::ALL).await? else { return Ok(range.len()) };
+        let Some((_, shards)) = self.finest(file, &head, &range, TokenRange::ALL).await? else {
+            return Ok(range.len());
+        };
         let shards = shards.into_iter().filter(|it| !it.is_empty()).sorted_by_key(Range::len).collect_vec();
         let sample = shards.get(shards.len() / 4).cloned();
         Ok(self.without_items(file, &head, Vec::from_iter(sample)).await?.len() * shards.len())
@@ -138,7 +140,7 @@ impl Sections {
         file: &File,
         head: &Head,
         range: &Range<usize>,
-        shard: Shard,
+        shard: TokenRange,
     ) -> Result<Option<(Bytes, Vec<Range<usize>>)>, HoldingsError> {
         if range.len() < section::TABLED_BYTES {
             return Ok(None);
@@ -192,16 +194,16 @@ impl Sections {
         file: &File,
         head: &Head,
         range: &Range<usize>,
-        shard: Shard,
-    ) -> Result<(Bytes, Shard), HoldingsError> {
-        if shard != Shard::ALL
+        shard: TokenRange,
+    ) -> Result<(Bytes, TokenRange), HoldingsError> {
+        if shard != TokenRange::ALL
             && let Some((start, ranges)) = self.finest(file, head, range, shard).await?
         {
             let entries = match shard.has_items {
                 true => self.read_once(file, head, hull(&ranges)).await?,
                 false => self.without_items(file, head, ranges).boxed().await?,
             };
-            return Ok((SectionHead::read(&start)?.with_entries(&entries), Shard::ALL));
+            return Ok((SectionHead::read(&start)?.with_entries(&entries), TokenRange::ALL));
         }
         Ok((self.look_up(file, head, range).await?, shard))
     }

@@ -1,6 +1,6 @@
 //! Where a question's computing runs, so that a large answer never holds up a small one.
 
-use crate::shard::Shard;
+use accounts::token_range::TokenRange;
 use runtime::Pool;
 use std::sync::LazyLock;
 
@@ -24,7 +24,11 @@ pub(crate) async fn blocking_unless_small<T: Send + 'static>(
 }
 
 /// Runs `work`, which goes through `bytes` of one shard. If it is dropped before its turn, it never runs.
-pub async fn compute<T: Send + 'static>(bytes: usize, shard: Shard, work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn compute<T: Send + 'static>(
+    bytes: usize,
+    shard: TokenRange,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     if bytes * shard.in_whole() < LARGE_BYTES {
         return blocking_unless_small(bytes, work).await;
     }

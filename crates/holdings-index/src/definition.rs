@@ -1,9 +1,8 @@
 //! The sets of wallets that the index keeps a history for.
 
 use crate::HoldingsError;
-use crate::posting::Share;
-use corvid::{Address, Height, Span};
-use ledger::{DecoderVersion, Funds, FundsVersion, Ownership, State, index::Cohort};
+use corvid::{Address, Height};
+use ledger::{Funds, FundsVersion, Ownership};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, sync::Arc};
 
@@ -11,7 +10,7 @@ use std::{fmt, ops::Range, sync::Arc};
 pub type Key = u128;
 
 /// The lists of emitters lie side by side at the start of a file, so they are read without the rest.
-pub const LIST_KEYS: Range<Key> = 0..2 * EMITTER_SHARDS as Key;
+pub const LIST_KEYS: Range<Key> = 0..0;
 
 /// Whose balances are asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,26 +30,6 @@ pub enum Name {
         since: FundsVersion,
     },
     Wallet(Address),
-    /// Not a holder: its section says when each contract first showed itself a token, or emitted an irregular event.
-    /// There is one for each of [`EMITTER_SHARDS`].
-    Emitters(u8),
-    /// The same for undecoded events. Unlike the other list, it depends on the decoder.
-    UndecodedEmitters(u8),
-    /// See [`Definition::narrowed`]. No file has it.
-    Narrowed {
-        name: String,
-        since: FundsVersion,
-        period: Span,
-    },
-}
-
-/// The lists of emitters are cut by contract into this many parts, since one node cannot merge them as fast as a
-/// hundred write them.
-pub const EMITTER_SHARDS: u8 = 16;
-
-/// Of a token in such a list, which is a hash. Its other bytes pick a place in memory.
-pub fn emitter_shard(token: &Address) -> u8 {
-    token[8] % EMITTER_SHARDS
 }
 
 impl Name {
@@ -67,76 +46,27 @@ impl Name {
         }
     }
 
-    /// The members of a cohort. The lists of emitters count as dating from version 0.
-    pub fn members<'a>(cohort: &'a Cohort, view: &'a State) -> impl Iterator<Item = Name> + 'a {
-        let current = view.funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
-        let lists = (0..EMITTER_SHARDS).flat_map(|shard| [Name::Emitters(shard), Name::UndecodedEmitters(shard)]);
-        current.chain(lists).filter(|name| name.is_in(cohort, view))
-    }
-
-    pub fn lists_emitters(&self) -> bool {
-        matches!(self, Name::Emitters(_) | Name::UndecodedEmitters(_))
-    }
-
-    /// The postings that it can have.
-    pub fn share(&self) -> Share {
-        match self {
-            Name::Fund { .. } | Name::Narrowed { .. } | Name::Wallet(_) => Share::All,
-            Name::Emitters(_) => Share::Balances,
-            Name::UndecodedEmitters(_) => Share::Counts,
-        }
-    }
-
     /// The version that it dates from, if the index ever has it.
     pub fn since(&self) -> Option<FundsVersion> {
         match self {
             Name::Fund { since, .. } => Some(*since),
-            Name::Wallet(_) | Name::Narrowed { .. } => None,
-            Name::Emitters(_) | Name::UndecodedEmitters(_) => Some(FundsVersion(0)),
+            Name::Wallet(_) => None,
         }
     }
 
     /// Whether a registry is new enough to have it.
     pub fn is_known(&self, funds: &Funds) -> bool {
-        !matches!(self, Name::Fund { since, .. } | Name::Narrowed { since, .. } if *since > funds.version)
-    }
-
-    /// Whether the index keeps it up to date.
-    pub fn is_current(&self, view: &State) -> bool {
-        self.is_in(&whole_registry(view.funds.version), view)
-    }
-
-    /// Whether files are kept for it under that decoder.
-    pub fn is_indexed(&self, view: &State, decoder: DecoderVersion) -> bool {
-        decoder == view.decoders.active && self.is_current(view)
-    }
-
-    pub fn is_in(&self, cohort: &Cohort, view: &State) -> bool {
-        match self {
-            Name::Fund { name, since } => {
-                cohort.since.contains(since)
-                    && view.funds.since(name, cohort.at) == Some(*since)
-                    && !view.left_out.has(name, *since)
-            }
-            Name::Wallet(_) | Name::Narrowed { .. } => false,
-            Name::Emitters(_) | Name::UndecodedEmitters(_) => cohort.since.contains(&FundsVersion(0)),
-        }
+        !matches!(self, Name::Fund { since, .. } if *since > funds.version)
     }
 }
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Name::Fund { name, .. } | Name::Narrowed { name, .. } => write!(f, "fund {name}"),
+            Name::Fund { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
-            Name::Emitters(_) | Name::UndecodedEmitters(_) => f.write_str("the list of tokens' marks"),
         }
     }
-}
-
-/// Every fund of a version, which is what a segment's own file covers.
-pub fn whole_registry(at: FundsVersion) -> Cohort {
-    Cohort { at, since: FundsVersion(0)..at.next() }
 }
 
 #[derive(Debug)]
@@ -145,8 +75,6 @@ pub struct Definition {
     pub key: Key,
     /// Sorted. Those of one wallet neither overlap nor touch, so no balance is counted twice.
     pub stakes: Arc<[Ownership]>,
-    /// The further stakes of a [narrowed](Definition::narrowed) fund, likewise.
-    pub(crate) inner: Vec<Ownership>,
 }
 
 impl Definition {
@@ -160,21 +88,12 @@ impl Definition {
                 let are_apart = rows.array_windows().all(|[a, b]| !runs_into(a, b)) && rows.iter().all(has_blocks);
                 (key_of(&funds.digest_of([name], *since).0), if are_apart { rows } else { united(&rows).into() })
             }
-            Name::Narrowed { name: fund, since, period } => {
-                let whole = Self::new(Name::Fund { name: fund.clone(), since: *since }, funds)?;
-                let parts = [whole.key, period.start.into(), period.end.into()].map(Key::to_le_bytes);
-                let key = key_of(blake3::hash(parts.as_flattened()).as_bytes());
-                let (stakes, inner) = crate::narrowing::split(&whole.stakes, *period);
-                return Some(Self { name, key, stakes: stakes.into(), inner });
-            }
             &Name::Wallet(wallet) => {
                 let key = key_of(blake3::hash(wallet.as_slice()).as_bytes());
                 (key, [Ownership { wallet, from_block: 0, to_block: None }].into())
             }
-            &Name::Emitters(shard) => (shard.into(), Arc::default()),
-            &Name::UndecodedEmitters(shard) => ((EMITTER_SHARDS + shard).into(), Arc::default()),
         };
-        Some(Self { name, key, stakes, inner: Vec::new() })
+        Some(Self { name, key, stakes })
     }
 
     /// Whether its stakes are the very rows that the registry has for its fund now, and so take no memory of their own.

@@ -96,7 +96,7 @@ mod tests {
     use super::*;
     use crate::posting::{Kind, Posting, Share};
     use crate::section::{self, Excerpt, SectionWriter, merge_with_items};
-    use crate::shard::{FINEST, Shard};
+    use accounts::token_range::{FINEST, TokenRange};
     use corvid::{Address, Span, U256, token::Form};
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
     use std::sync::LazyLock;
@@ -208,7 +208,7 @@ mod tests {
                 tokens.iter_mut().skip(at).zip(run).for_each(|(byte, new)| *byte = new);
             }
             let (section, span) = (Bytes::from(tokens), Span::new(1000, 5000));
-            let cuts = Shard::split(2).into_iter().map(|shard| section::cut(section.clone(), shard));
+            let cuts = TokenRange::split(2).into_iter().map(|shard| section::cut(section.clone(), shard));
             let shares = [Share::Balances, Share::Counts].map(|share| section::select(section.clone(), share));
             let twice = vec![Excerpt { section: section.clone(), sources: span }; 2];
             let sums = [section::join(&twice, span), section::sum(&twice, span), section::net(&twice, span, 9000)];

@@ -1,53 +1,22 @@
-//! The index of funds' balances, built during ingest. The crate `holdings` makes answers from it.
+//! Funds' and wallets' postings, made from the index by account. The crate `holdings` makes answers from them.
 //!
-//! The index keeps *postings* (`posting`, `section`) for each fund's *definition*. `roster` makes them from transfers, and
-//! `indexing` writes them beside each segment. `schedule` and `rollup_worker` sum those files into levels of rollups, and
-//! `patching` and `patcher` add what came too late for them. To read it,
-//! `plan` picks a few files that cover the blocks once, `gather` has their `holders` sum them, and `scan` makes up from
-//! the stored events whatever no file has. So the index only ever makes an answer faster.
+//! A *definition* is a set of wallets, each owned for some blocks. `direct` turns its wallets' legs into *postings*
+//! (`posting`, `section`). For a large fund that is done once, and stored as its `sums`. `gather` puts the two together.
 
-pub mod agenda;
-mod amount;
-mod audit;
-mod audit_lists;
-mod auditor;
+#![allow(unused)]
+
 pub mod cache;
-mod changes;
-mod claims;
 pub mod cpu;
-mod crowding;
 pub mod definition;
-
+pub mod direct;
 mod error;
 pub mod file;
-pub mod first_blocks;
 pub mod gather;
-pub mod holders;
-mod indexing;
-mod marks;
-mod narrowing;
-mod patcher;
-mod patching;
-pub mod plan;
+pub mod order;
 pub mod posting;
-pub mod rollup_worker;
-mod roster;
-pub mod scan;
-mod schedule;
 pub mod section;
-mod seen;
-pub mod shard;
-mod steps;
-mod tiles;
+pub mod sums;
 
-pub use amount::{Amount, NotAnAmount};
-pub use audit::audit_above;
-pub use audit_lists::Listed;
-pub use auditor::Depth;
+pub use accounts::{Amount, NotAnAmount};
 pub use definition::Subject;
 pub use error::HoldingsError;
-pub use first_blocks::FirstBlocks;
-pub use indexing::{IndexMismatch, Indexed, Indexer, NotIndexed, audit_segment};
-pub use patching::is_being_imported;
-pub use schedule::backlog;
-pub use seen::SeenEmitters;

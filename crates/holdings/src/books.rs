@@ -1,9 +1,9 @@
 //! A client's own record of what each fund holds.
 
 use crate::{Amount, AsOf};
+use accounts::token_range::TokenRange;
 use corvid::{Address, Asset, Height, TokenId};
 use holdings_index::definition::owns;
-use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::Ownership;
 use reconciliation::NamedWallets;
@@ -66,7 +66,7 @@ impl Books {
     pub fn compared<'a>(&'a self, as_of: &'a AsOf) -> impl Iterator<Item = (&'a str, BookBalance)> {
         self.funds.iter().flat_map(|(fund, books)| {
             let holds = as_of.view.funds.get(fund, as_of.funds).map(|(_, holds)| holds).unwrap_or_default();
-            books.owned(Shard::ALL, holds, as_of.block).map(move |balance| (fund.as_str(), balance))
+            books.owned(TokenRange::ALL, holds, as_of.block).map(move |balance| (fund.as_str(), balance))
         })
     }
 
@@ -78,7 +78,7 @@ impl Books {
     pub fn first_not_owned(&self, as_of: &AsOf) -> Option<(&str, Address)> {
         self.funds.iter().find_map(|(fund, books)| {
             let (_, holds) = as_of.view.funds.get(fund, as_of.funds)?;
-            books.not_owned(Shard::ALL, &holds, as_of.block).next().map(|(wallet, _)| (fund.as_str(), wallet))
+            books.not_owned(TokenRange::ALL, &holds, as_of.block).next().map(|(wallet, _)| (fund.as_str(), wallet))
         })
     }
 }
@@ -110,7 +110,7 @@ impl FundBooks {
     /// The same for one shard, without the entries of wallets that `holds` do not cover at `block`.
     pub(crate) fn owned(
         &self,
-        shard: Shard,
+        shard: TokenRange,
         holds: impl AsRef<[Ownership]>,
         block: Height,
     ) -> impl Iterator<Item = BookBalance> {
@@ -133,7 +133,7 @@ impl FundBooks {
     /// The entries that [`Self::owned`] leaves out, each with its wallet.
     pub(crate) fn not_owned(
         &self,
-        shard: Shard,
+        shard: TokenRange,
         holds: &[Ownership],
         block: Height,
     ) -> impl Iterator<Item = (Address, &BookEntry)> {
@@ -173,7 +173,7 @@ impl FundBooks {
         (!owns(holds, wallet, block)).then_some(wallet)
     }
 
-    fn entries_in(&self, shard: Shard) -> &[BookEntry] {
+    fn entries_in(&self, shard: TokenRange) -> &[BookEntry] {
         let entries = &self.entries[..self.entries.partition_point(|it| !shard.is_below(&it.token))];
         &entries[entries.partition_point(|it| !shard.has(&it.token))..]
     }

@@ -3,12 +3,12 @@
 use crate::HoldingsError;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
+use accounts::token_range::TokenRange;
 use corvid::{Asset, Height, Span};
 use holdings_index::cpu::compute;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
 use holdings_index::section::Excerpt;
-use holdings_index::shard::Shard;
 use ledger::State;
 use locator::overlap;
 
@@ -22,7 +22,7 @@ const HORIZON_GROWTH: u64 = 8;
 pub struct Legs<'a> {
     asked: &'a Asked,
     tokens: &'a Tokens,
-    shard: Shard,
+    shard: TokenRange,
     horizon: u64,
     survey: Survey,
     /// The end of the blocks walked so far.
@@ -43,8 +43,8 @@ struct Survey {
 impl<'a> Legs<'a> {
     /// Given `only`, the windows may lack other tokens.
     pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Asset>) -> Self {
-        let shard = only.map_or(Shard::ALL, |only| asked.shard_of(&only.token));
-        let horizon = if shard == Shard::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
+        let shard = only.map_or(TokenRange::ALL, |only| asked.shard_of(&only.token));
+        let horizon = if shard == TokenRange::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
         Self { asked, tokens, shard, horizon, survey: Survey::default(), end: start }
     }
 
@@ -105,7 +105,7 @@ pub async fn merging<T: Send + 'static>(
     excerpts: Vec<Excerpt>,
     work: impl FnOnce(&[Excerpt]) -> T + Send + 'static,
 ) -> T {
-    compute(excerpts.iter().map(|it| it.section.len()).sum(), Shard::ALL, move || work(&excerpts)).await
+    compute(excerpts.iter().map(|it| it.section.len()).sum(), TokenRange::ALL, move || work(&excerpts)).await
 }
 
 /// Each segment's blocks in `span`, with about their events. None has less than one.

@@ -8,7 +8,6 @@ mod books;
 mod by_wallet;
 mod crowded;
 mod cursor;
-mod emitters;
 mod keepers;
 mod legs;
 mod long_work;

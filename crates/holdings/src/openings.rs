@@ -3,6 +3,7 @@
 use crate::sheet::Sheet;
 use crate::tokens::{Rules, Tokens};
 use crate::{AsOf, HoldingsError, keepers};
+use accounts::token_range::TokenRange;
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::FutureExt;
@@ -13,7 +14,6 @@ use holdings_index::gather::{Gatherer, Order};
 use holdings_index::plan::Detail;
 use holdings_index::posting::Share;
 use holdings_index::section::{self, Excerpt};
-use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexGeneration, State, TokensVersion, View};
 use serde::{Deserialize, Serialize};
@@ -44,14 +44,14 @@ struct Cut {
     decoder: DecoderVersion,
     end: Height,
     until: Height,
-    shard: Shard,
+    shard: TokenRange,
     /// No sum of an earlier one will do.
     generation: IndexGeneration,
 }
 
 impl Cut {
     /// The certified blocks below `end`.
-    fn of(AsOf { view, decoder, block, .. }: &AsOf, shard: Shard, end: Height) -> Self {
+    fn of(AsOf { view, decoder, block, .. }: &AsOf, shard: TokenRange, end: Height) -> Self {
         let end = end.min(view.log.watermark_end());
         Self { decoder: *decoder, end, until: *block, shard, generation: view.index_generation }
     }
@@ -140,7 +140,7 @@ impl Openings {
         &self,
         as_of: &AsOf,
         definitions: &[Arc<Definition>],
-        shard: Shard,
+        shard: TokenRange,
         tokens: impl Future<Output = Result<Tokens, HoldingsError>> + Send,
     ) -> Result<(Vec<Sheet>, Tokens), HoldingsError> {
         let (AsOf { view, block, tokens: version, .. }, tokens) = (as_of, tokens.boxed().shared());
@@ -177,7 +177,7 @@ impl Openings {
         &self,
         as_of: &AsOf,
         definitions: &[Arc<Definition>],
-        shard: Shard,
+        shard: TokenRange,
         end: Height,
     ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let (view, cut) = (&as_of.view, Cut::of(as_of, shard, end));

@@ -5,6 +5,7 @@ use crate::tokens::Tokens;
 use crate::totals::{self, Page, Wanted};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings, keepers};
+use accounts::token_range::TokenRange;
 use corvid::{Address, Asset, Height, Span};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -15,7 +16,6 @@ use holdings_index::gather::Order;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Share;
 use holdings_index::section::{self, Excerpt};
-use holdings_index::shard::Shard;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -41,7 +41,7 @@ pub(crate) struct Asked {
     pub as_of: AsOf,
     pub definition: Arc<Definition>,
     /// More than one only if it holds very many tokens.
-    pub shards: Vec<Shard>,
+    pub shards: Vec<TokenRange>,
     pub is_giant: bool,
 }
 
@@ -69,7 +69,10 @@ impl Holdings {
         subject: &Subject,
         render: fn(Rows) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
-        Ok(self.asked_for(as_of, self.definition(as_of, subject).await?, Shard::WITHOUT_ITEMS).await?.rendered(render))
+        Ok(self
+            .asked_for(as_of, self.definition(as_of, subject).await?, TokenRange::WITHOUT_ITEMS)
+            .await?
+            .rendered(render))
     }
 
     /// One token's balances, or one item's. Of the unexplained events, only that token's are counted.
@@ -91,7 +94,7 @@ impl Holdings {
         limit: usize,
     ) -> Result<BalancesPage, HoldingsError> {
         let (subject, from) = cursor.place_in_holdings(as_of, limit)?;
-        let all = if cursor.omits_items() { Shard::WITHOUT_ITEMS } else { Shard::ALL };
+        let all = if cursor.omits_items() { TokenRange::WITHOUT_ITEMS } else { TokenRange::ALL };
         let asked = self.asked_for(as_of, self.definition(as_of, subject).await?, all).await?;
         let Page { rows: holdings, warnings, next } =
             asked.page(from, limit, |shard, wanted| asked.balances(shard, wanted).boxed()).await?;
@@ -143,14 +146,14 @@ impl Holdings {
         as_of: &AsOf,
         definition: Arc<Definition>,
     ) -> Result<Asked, HoldingsError> {
-        self.asked_for(as_of, definition, Shard::ALL).await
+        self.asked_for(as_of, definition, TokenRange::ALL).await
     }
 
     async fn asked_for(
         self: &Arc<Self>,
         as_of: &AsOf,
         definition: Arc<Definition>,
-        all: Shard,
+        all: TokenRange,
     ) -> Result<Asked, HoldingsError> {
         let asked =
             Asked { service: self.clone(), as_of: as_of.clone(), definition, shards: Vec::new(), is_giant: false };
@@ -161,23 +164,23 @@ impl Holdings {
 }
 
 impl Asked {
-    pub fn shard_of(&self, token: &Address) -> Shard {
+    pub fn shard_of(&self, token: &Address) -> TokenRange {
         *self.shards.iter().find(|shard| shard.has(token)).expect("the shards have every token")
     }
 
     /// Excerpts that give the balances before block `end`, and what is yet to take effect by the bound.
-    pub async fn below(&self, shard: Shard, end: Height) -> Result<Vec<Excerpt>, HoldingsError> {
+    pub async fn below(&self, shard: TokenRange, end: Height) -> Result<Vec<Excerpt>, HoldingsError> {
         let definitions = std::slice::from_ref(&self.definition);
         Ok(self.service.openings.excerpts(&self.as_of, definitions, shard, end).await?.remove(0))
     }
 
     /// The fewest excerpts that have the postings from the blocks of `span`.
-    pub async fn gather(&self, shard: Shard, span: Span, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
+    pub async fn gather(&self, shard: TokenRange, span: Span, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
         Ok(self.service.gatherer.for_question(self.order(shard, span, detail)).boxed().await?.remove(0))
     }
 
     /// Excerpts that give the balances before `period`, and the sum of each kind of posting within it.
-    pub async fn sums_through(&self, shard: Shard, period: Span) -> Result<Vec<Excerpt>, HoldingsError> {
+    pub async fn sums_through(&self, shard: TokenRange, period: Span) -> Result<Vec<Excerpt>, HoldingsError> {
         let read = |asked: Self| async move {
             futures::try_join!(asked.below(shard, period.start), asked.gather(shard, period, Detail::SUMS))
         };
@@ -185,7 +188,7 @@ impl Asked {
         Ok([before, within].concat())
     }
 
-    fn order(&self, shard: Shard, span: Span, detail: Detail) -> Order {
+    fn order(&self, shard: TokenRange, span: Span, detail: Detail) -> Order {
         let AsOf { view, decoder, .. } = self.as_of.clone();
         Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
     }
@@ -197,7 +200,7 @@ impl Asked {
         })
     }
 
-    async fn sheet(&self, shard: Shard) -> Result<(Sheet, Tokens), HoldingsError> {
+    async fn sheet(&self, shard: TokenRange) -> Result<(Sheet, Tokens), HoldingsError> {
         let read = |Self { service, as_of, definition, .. }| async move {
             service.openings.sheets(&as_of, &[definition], shard, service.tokens(&as_of)).await
         };
@@ -205,7 +208,7 @@ impl Asked {
         Ok((sheets.remove(0), tokens))
     }
 
-    async fn balances(&self, shard: Shard, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
+    async fn balances(&self, shard: TokenRange, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
         let block = self.as_of.block;
         let below = self.or_narrowed(|| self.as_of.close(), |asked| async move { asked.below(shard, block + 1).await });
         let (excerpts, tokens) = futures::try_join!(below, self.service.tokens(&self.as_of))?;
@@ -221,7 +224,7 @@ impl Asked {
     /// A shard's lines from the start of `from_block` through the bound.
     pub async fn statement<T: Send + 'static>(
         &self,
-        shard: Shard,
+        shard: TokenRange,
         from_block: Height,
         wanted: Wanted,
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
@@ -241,7 +244,7 @@ impl Asked {
         &self,
         first: Asset,
         limit: usize,
-        of_shard: impl Fn(Shard, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
+        of_shard: impl Fn(TokenRange, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
     ) -> Result<Page<T>, HoldingsError> {
         let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
         for &shard in &self.shards[self.shards.partition_point(|shard| shard.is_below(&first.token))..] {
@@ -270,7 +273,8 @@ impl Asked {
     pub async fn wallets_warnings(mut self) -> Result<Warnings, HoldingsError> {
         // Items add nothing to them. A smaller subject's sums are shared with its other questions.
         if self.is_giant {
-            self = self.service.asked_for(&self.as_of, self.definition.clone(), Shard::WITHOUT_ITEMS).boxed().await?;
+            self =
+                self.service.asked_for(&self.as_of, self.definition.clone(), TokenRange::WITHOUT_ITEMS).boxed().await?;
         }
         let parts = self.by_shard(async |asked, shard| asked.sheet(shard).await.map(|(sheet, _)| sheet.warnings));
         let mut warnings = Warnings::default();
@@ -292,7 +296,7 @@ impl Asked {
     /// Each shard's result, in order. A few are made ahead, in tasks that end if the stream is dropped.
     pub fn by_shard<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         self,
-        part: impl Fn(Arc<Asked>, Shard) -> F + Send + 'static,
+        part: impl Fn(Arc<Asked>, TokenRange) -> F + Send + 'static,
     ) -> BoxStream<'static, T> {
         if let [only] = self.shards[..] {
             return part(Arc::new(self), only).into_stream().boxed();

@@ -7,13 +7,13 @@ use crate::{
     Amount, AsOf, BookEntry, Books, Break, BreakKind, FundBooks, Holding, Holdings, HoldingsError, Label, Marks,
     Reconciliation, Subject, Warnings, long_work,
 };
+use accounts::token_range::TokenRange;
 use admission::Account;
 use corvid::{Address, Asset, Height};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Name};
 use holdings_index::section::rank;
-use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
 use std::ops::RangeInclusive;
@@ -32,7 +32,7 @@ pub const MAX_BREAKS: usize = 2_000_000;
 type Booked = (String, FundBooks);
 
 /// Some small funds, or one shard of a large one.
-type Batch = (Shard, Vec<(Arc<Definition>, Booked)>);
+type Batch = (TokenRange, Vec<(Arc<Definition>, Booked)>);
 
 /// The comparison of one fund, of a shard of it, or of one of its wallets.
 #[derive(Default)]
@@ -155,7 +155,7 @@ impl Holdings {
         (definitions, books): (&[Arc<Definition>], &Books),
         marked: &Arc<Marked>,
         budget: &Arc<BreakBudget>,
-    ) -> Result<Vec<((String, Shard), Compared)>, HoldingsError> {
+    ) -> Result<Vec<((String, TokenRange), Compared)>, HoldingsError> {
         let (block, funds) = (as_of.block, definitions.iter().zip(&books.funds).filter(|it| it.1.1.is_by_wallet()));
         let owned = |it: &Definition| it.stakes.iter().filter(|it| it.covers(block)).map(|it| it.wallet).collect_vec();
         let funds = funds.map(|(it, (fund, books))| (fund.clone(), books.clone(), owned(it))).collect_vec();
@@ -172,7 +172,7 @@ impl Holdings {
                 let chain = sheets[&(block, wallet)].rows(&tokens).filter(|row| !books.is_summed(row.asset()));
                 let booked = (books.of_wallet(wallet), std::iter::empty());
                 let compared = compare(&tokens, (fund, Some(wallet)), booked, chain, &marked, &budget)?;
-                Ok(((fund.clone(), Shard::ALL), compared))
+                Ok(((fund.clone(), TokenRange::ALL), compared))
             };
             let all = funds.iter().flat_map(|(fund, books, owned)| owned.iter().map(move |&it| (fund, books, it)));
             all.map(|(fund, books, wallet)| of_wallet(fund, books, wallet)).collect()
@@ -196,7 +196,7 @@ impl Holdings {
         // In the order of their keys, a batch's sections lie side by side in every file.
         let small = small.into_iter().map(|(asked, booked)| (asked.definition, booked));
         let small = small.sorted_unstable_by_key(|(definition, _)| definition.key).chunks(FUNDS_PER_BATCH);
-        Ok(small.into_iter().map(|batch| (Shard::ALL, batch.collect())).chain(shards).collect())
+        Ok(small.into_iter().map(|batch| (TokenRange::ALL, batch.collect())).chain(shards).collect())
     }
 }
 
@@ -247,7 +247,7 @@ fn place(asset: Asset) -> impl Ord {
 
 fn report(
     funds: u64,
-    mut parts: Vec<((String, Shard), Compared)>,
+    mut parts: Vec<((String, TokenRange), Compared)>,
     marked: &Marked,
     not_in_books: Vec<String>,
 ) -> Reconciliation {

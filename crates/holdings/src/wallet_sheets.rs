@@ -3,12 +3,12 @@
 use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{AsOf, Holdings, HoldingsError};
+use accounts::token_range::TokenRange;
 use admission::Account;
 use corvid::{Address, Height};
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use holdings_index::definition::Name;
-use holdings_index::shard::Shard;
 use itertools::Itertools;
 
 /// Each takes a look-up, so this bounds the time of one reconciliation.
@@ -41,7 +41,8 @@ impl Holdings {
             let as_of = AsOf { block: batch[0].0, ..as_of.clone() };
             let wallets =
                 self.gatherer.define(&as_of.view, batch.iter().map(|it| Name::Wallet(it.1)).collect()).await?;
-            let (sheets, _) = self.openings.sheets(&as_of, &wallets, Shard::ALL, future::ok(tokens.clone())).await?;
+            let (sheets, _) =
+                self.openings.sheets(&as_of, &wallets, TokenRange::ALL, future::ok(tokens.clone())).await?;
             let bytes = sheets.iter().map(|sheet| size_of::<Sheet>() + sheet.bytes()).sum();
             if memory.used_by_request() + bytes > memory.limit() {
                 return Err(too_many("the wallets have too many balances".into()));

@@ -5,6 +5,7 @@
 
 mod accepted_loss;
 mod access;
+pub mod accounts;
 mod admin_change;
 mod archived;
 mod client;

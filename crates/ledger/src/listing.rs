@@ -28,6 +28,7 @@ impl State {
             files: _,
             index: _,
             locator: _,
+            accounts: _,
             contracts: _,
             salvage: _,
             left_out: _,

@@ -84,6 +84,9 @@ pub struct State {
     pub predecessors: imbl::OrdSet<String>,
     /// For each restore that resolved a dispute, its first revision and the disputed height.
     pub resolved_disputes: OrdMap<Revision, Height>,
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub accounts: crate::accounts::AccountRuns,
 }
 
 impl Serialize for State {

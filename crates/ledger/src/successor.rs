@@ -84,6 +84,7 @@ impl State {
             nodes: next.nodes,
             index: next.index,
             locator: next.locator,
+            accounts: next.accounts,
             results: next.results,
             result_order: next.result_order,
             index_generation: next.index_generation,

@@ -1,14 +1,12 @@
 //! One definition's postings over some blocks, by token. Segments' files, rollups and scans all use this form.
 
 mod codec;
-mod drafts;
 mod ids;
 mod merge;
 mod read;
 mod sums;
 mod write;
 
-pub(crate) use drafts::Drafts;
 pub(crate) use ids::{with_addresses, with_ids};
 pub use merge::{merge, merge_with_items};
 pub(crate) use read::{SectionHead, without_items};
@@ -17,7 +15,7 @@ pub use write::SectionWriter;
 
 use crate::HoldingsError;
 use crate::posting::{Kind, Share};
-use crate::shard::{FINEST, Shard};
+use accounts::token_range::{FINEST, TokenRange};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, varint};
 
@@ -65,7 +63,7 @@ fn put_origin(origin: Height, flags: u8, bytes: &mut Vec<u8>) {
 }
 
 /// A section's tokens of one shard.
-pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
+pub fn cut(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
     let section = cut_tokens(section, shard)?;
     if shard.has_items || section.is_empty() {
         return Ok(section);
@@ -74,7 +72,7 @@ pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
     Ok(head.with_entries(&without_items(head.entries().rest)?))
 }
 
-fn cut_tokens(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
+fn cut_tokens(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
     if shard.in_whole() == 1 || section.is_empty() {
         return Ok(section);
     }
@@ -159,16 +157,16 @@ mod tests {
             assert!(stored.len() < section.len() && with_addresses(stored.clone(), &contracts) == Ok(section.clone()));
             assert_eq!(with_addresses(stored.clone(), &Contracts::default()), Err(Malformed));
 
-            let has_table = SectionHead::read(&stored).unwrap().find(Shard::ALL, stored.len()).unwrap().is_some();
+            let has_table = SectionHead::read(&stored).unwrap().find(TokenRange::ALL, stored.len()).unwrap().is_some();
             assert_eq!(has_table, count == 5000);
             let whole = if has_table { stored } else { section };
             let part = |shard| entries(with_addresses(cut(whole.clone(), shard).unwrap(), &contracts).unwrap());
-            for shards in [1, 2, 8, 64].map(Shard::split) {
+            for shards in [1, 2, 8, 64].map(TokenRange::split) {
                 assert!(shards.iter().all(|&shard| part(shard).iter().all(|(token, ..)| shard.has(token))));
                 assert!(shards.into_iter().flat_map(part).eq(written.iter().cloned()));
             }
             let own = written.iter().filter(|it| !it.1.is_empty()).map(|it| (it.0, it.1.clone(), Vec::new()));
-            assert!(own.eq(part(Shard::WITHOUT_ITEMS)));
+            assert!(own.eq(part(TokenRange::WITHOUT_ITEMS)));
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::codec::{take_item_id, take_posting, take_varint};
 use super::{Excerpt, FLAG_BITS, HALF_BYTES, HAS_IDS, HAS_TABLE, Malformed, TABLE_BYTES, put_origin, rank};
 use crate::posting::{ItemPosting, Posting};
-use crate::shard::Shard;
+use accounts::token_range::TokenRange;
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256};
 use std::ops::Range;
@@ -61,12 +61,12 @@ impl<'a> SectionHead<'a> {
     }
 
     /// Where a shard's entries are in a section of `len` bytes, if it has a table.
-    pub fn find(&self, shard: Shard, len: usize) -> Result<Option<Range<usize>>, Malformed> {
+    pub fn find(&self, shard: TokenRange, len: usize) -> Result<Option<Range<usize>>, Malformed> {
         let Some(table) = self.table else { return Ok(None) };
         let end_of = |nth: u8| table.as_chunks().0.get(usize::from(nth)).map(|&end| u32::from_le_bytes(end) as usize);
         let (start, end) =
             shard.first.checked_sub(1).map_or(Some(0), end_of).zip(end_of(shard.last)).ok_or(Malformed)?;
-        let is_sound = start <= end && self.len + end <= len && end_of(Shard::ALL.last) == Some(len - self.len);
+        let is_sound = start <= end && self.len + end <= len && end_of(TokenRange::ALL.last) == Some(len - self.len);
         if is_sound { Ok(Some(self.len + start..self.len + end)) } else { Err(Malformed) }
     }
 

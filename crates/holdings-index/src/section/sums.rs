@@ -2,7 +2,7 @@
 
 use super::{Excerpt, Malformed, SectionWriter, merge_with_items};
 use crate::posting::{Kind, Posting};
-use crate::shard::Shard;
+use accounts::token_range::TokenRange;
 use bytes::Bytes;
 use corvid::{Height, Span};
 
@@ -65,7 +65,7 @@ pub async fn sum_each(excerpts: Vec<Vec<Excerpt>>, span: Span) -> Result<Vec<Byt
 /// Applies `combine` to each definition's excerpts of a question's shard.
 pub async fn combine_each<T: Send + 'static>(
     excerpts: Vec<Vec<Excerpt>>,
-    shard: Shard,
+    shard: TokenRange,
     combine: impl Fn(&[Excerpt]) -> Result<T, Malformed> + Send + 'static,
 ) -> Result<Vec<T>, Malformed> {
     let bytes = excerpts.iter().flatten().map(|excerpt| excerpt.section.len()).sum();

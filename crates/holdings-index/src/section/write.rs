@@ -4,7 +4,7 @@ use super::codec::{put_block, put_body, put_first, put_item_id};
 use super::read::{Entry, Spelling};
 use super::{HALF_BYTES, HAS_IDS, HAS_TABLE, HEAD_BYTES, TABLED_BYTES, put_origin};
 use crate::posting::{ItemPosting, Posting};
-use crate::shard::{FINEST, finest_of};
+use accounts::token_range::{FINEST, finest_of};
 use bytes::Bytes;
 use corvid::{Address, Height, varint};
 use std::ops::Range;

@@ -33,7 +33,7 @@ impl Amount {
 
     /// A hash for checksums. That of `-x` is the negative of that of `x`, and that of zero is zero.
     #[inline]
-    pub(crate) fn digest(&self) -> u64 {
+    pub fn digest(&self) -> u64 {
         if self.is_zero() {
             return 0;
         }
@@ -44,12 +44,12 @@ impl Amount {
     }
 
     /// For the audit, which must not overflow on whatever a wrong file holds.
-    pub(crate) fn wrapping_add(self, other: Amount) -> Self {
+    pub fn wrapping_add(self, other: Amount) -> Self {
         Self(self.0.wrapping_add(other.0))
     }
 
     #[inline]
-    pub(crate) fn times(self, count: u32) -> Self {
+    pub fn times(self, count: u32) -> Self {
         if count == 1 {
             self
         } else {
@@ -107,13 +107,13 @@ impl Amount {
     }
 
     #[inline]
-    pub(crate) fn from_small(value: i128) -> Self {
+    pub fn from_small(value: i128) -> Self {
         let sign = (value >> 127) as u64;
         Self(Wide::from_limbs([value as u64, (value >> 64) as u64, sign, sign, sign]))
     }
 
     #[inline]
-    pub(crate) fn as_small(&self) -> Option<i128> {
+    pub fn as_small(&self) -> Option<i128> {
         let [low, high, a, b, c] = self.0.into_limbs();
         let sign = (high as i64 >> 63) as u64;
         ((a ^ sign) | (b ^ sign) | (c ^ sign) == 0).then_some(i128::from(high) << 64 | i128::from(low))

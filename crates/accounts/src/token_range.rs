@@ -8,23 +8,23 @@ pub const FINEST: usize = 64;
 
 /// Neighbours among the finest ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Shard {
-    pub(crate) first: u8,
-    pub(crate) last: u8,
+pub struct TokenRange {
+    pub first: u8,
+    pub last: u8,
     /// Whether the tokens come with their ERC-721 and ERC-1155 items.
-    pub(crate) has_items: bool,
+    pub has_items: bool,
 }
 
-impl Shard {
-    pub const ALL: Shard = Shard { first: 0, last: FINEST as u8 - 1, has_items: true };
-    pub const WITHOUT_ITEMS: Shard = Shard { has_items: false, ..Self::ALL };
+impl TokenRange {
+    pub const ALL: TokenRange = TokenRange { first: 0, last: FINEST as u8 - 1, has_items: true };
+    pub const WITHOUT_ITEMS: TokenRange = TokenRange { has_items: false, ..Self::ALL };
 
     /// All tokens in order, in at least `count` shards if there can be so many.
-    pub fn split(count: usize) -> Vec<Shard> {
+    pub fn split(count: usize) -> Vec<TokenRange> {
         let width = FINEST / count.min(FINEST).next_power_of_two();
         (0..FINEST)
             .step_by(width)
-            .map(|first| Shard { first: first as u8, last: (first + width - 1) as u8, ..Self::ALL })
+            .map(|first| TokenRange { first: first as u8, last: (first + width - 1) as u8, ..Self::ALL })
             .collect()
     }
 
@@ -34,8 +34,8 @@ impl Shard {
     }
 
     /// The finest ranges that it is made of.
-    pub(crate) fn finest(self) -> impl Iterator<Item = Shard> {
-        (self.first..=self.last).map(move |nth| Shard { first: nth, last: nth, ..self })
+    pub fn finest(self) -> impl Iterator<Item = TokenRange> {
+        (self.first..=self.last).map(move |nth| TokenRange { first: nth, last: nth, ..self })
     }
 
     pub fn has(self, token: &Address) -> bool {
@@ -49,6 +49,6 @@ impl Shard {
 }
 
 #[inline]
-pub(crate) fn finest_of(token: &Address) -> u8 {
+pub fn finest_of(token: &Address) -> u8 {
     token[0] / (256 / FINEST) as u8
 }

@@ -1,0 +1,37 @@
+//! What a question or a job wants of some definitions' postings.
+
+use crate::section::{self, Excerpt, Malformed};
+use bytes::Bytes;
+use corvid::{Height, Span};
+use serde::{Deserialize, Serialize};
+
+/// How much a caller needs to know of the blocks within a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Detail {
+    /// What the span adds to each balance will do.
+    Net,
+    /// Sums of each kind will do.
+    Sums,
+    /// A posting for every leg. What wallets bring or take may be summed by the block at which they do.
+    Legs,
+}
+
+impl Detail {
+    /// Makes one section of excerpts of `span`, with no more than this detail.
+    pub fn combine(self, excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
+        match self {
+            Detail::Net => section::net(excerpts, span, Height::MAX),
+            Detail::Sums => section::sum(excerpts, span),
+            Detail::Legs => section::join(excerpts, span),
+        }
+    }
+}
+
+/// The postings of one family whose events are in `span`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub family: accounts::Family,
+    pub span: Span,
+    pub detail: Detail,
+    pub tokens: accounts::TokenRange,
+}
