@@ -15,7 +15,7 @@ pub enum HoldingsError {
     #[error("{0}")]
     Limit(String),
     /// Ask again shortly. The work goes on in the background.
-    #[error("{0} is not ready yet: its history is being read from the stored events, so ask again in a few seconds")]
+    #[error("{0} is not ready yet: its history is still being indexed or summed, so ask again in a few seconds")]
     NotReady(String),
     /// Ask again, perhaps on another node.
     #[error("{0}")]
@@ -23,9 +23,15 @@ pub enum HoldingsError {
     /// Nothing is wrong but the load. Ask again in a moment.
     #[error("{0}")]
     Busy(String),
-    /// Order fewer blocks or definitions at once, or narrowed ones.
-    #[error("too many rows of the fund list own one busy wallet")]
-    Crowded,
+}
+
+impl From<accounts::ReadError> for HoldingsError {
+    fn from(error: accounts::ReadError) -> Self {
+        match error {
+            accounts::ReadError::NotReady(_) => HoldingsError::NotReady("the answer".into()),
+            accounts::ReadError::Unavailable(why) => HoldingsError::Unavailable(why),
+        }
+    }
 }
 
 impl From<store::StoreError> for HoldingsError {
@@ -48,6 +54,6 @@ impl From<store::Behind> for HoldingsError {
 
 impl store::RemoteError for HoldingsError {
     fn is_final(&self) -> bool {
-        matches!(self, HoldingsError::NotReady(_) | HoldingsError::Crowded)
+        matches!(self, HoldingsError::NotReady(_))
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
-use corvid::{Height, Span};
+use corvid::{Address, Height, Span};
 use serde::{Deserialize, Serialize};
 
 /// How much a caller needs to know of the blocks within a span.
@@ -34,4 +34,23 @@ pub struct Extent {
     pub span: Span,
     pub detail: Detail,
     pub tokens: accounts::TokenRange,
+}
+
+/// Which of an extent's postings a question needs. It may always be given the others too.
+#[derive(Clone, Debug)]
+pub struct Focus {
+    /// None that takes effect later. It is not below the span's last block.
+    pub until: Height,
+    /// Only those of these tokens, which are in rising order.
+    pub only: Option<Vec<Address>>,
+    /// Only the counts of events.
+    pub only_counts: bool,
+}
+
+impl Focus {
+    pub const ALL: Self = Self::until(Height::MAX);
+
+    pub const fn until(until: Height) -> Self {
+        Self { until, only: None, only_counts: false }
+    }
 }

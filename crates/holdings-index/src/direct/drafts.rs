@@ -1,0 +1,99 @@
+//! Takes postings in any order, and makes sections of them.
+
+use crate::order::{Detail, Extent};
+use crate::posting::{ItemPosting, Posting};
+use crate::section::{SectionWriter, rank};
+use bytes::Bytes;
+use corvid::{Address, U256};
+
+/// So many are sorted together. They take 18 MB.
+const MOST_DRAFTS: usize = 1 << 17;
+
+struct Draft {
+    token: Address,
+    item: Option<U256>,
+    posting: Posting,
+}
+
+pub struct Drafts {
+    extent: Extent,
+    drafts: Vec<Draft>,
+    sections: Vec<Bytes>,
+}
+
+impl Drafts {
+    pub fn new(extent: Extent) -> Self {
+        Self { extent, drafts: Vec::new(), sections: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, token: Address, item: Option<U256>, posting: Posting) {
+        self.drafts.push(Draft { token, item, posting });
+        if self.drafts.len() == MOST_DRAFTS {
+            self.write();
+        }
+    }
+
+    /// Each has been summed by itself, unless every leg is wanted.
+    pub fn finish(mut self) -> Vec<Bytes> {
+        self.write();
+        self.sections
+    }
+
+    fn write(&mut self) {
+        let Self { extent, drafts, sections } = self;
+        // Tokens seldom share their first 32 bits, and whole words sort several times faster than addresses.
+        let mut order = Vec::from_iter(drafts.iter().zip(0..).map(|(it, nth)| rank(&it.token).0 >> 32 << 32 | nth));
+        order.sort_unstable();
+        let draft = |place: &u64| &drafts[*place as u32 as usize];
+        let (mut writer, mut own, mut items) = (SectionWriter::new(extent.span.start), Vec::new(), Vec::new());
+        for close in order.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
+            close.sort_by_key(|it| rank(&draft(it).token));
+            for same in close.chunk_by(|a, b| draft(a).token == draft(b).token) {
+                for &Draft { item, posting, .. } in same.iter().map(draft) {
+                    match item {
+                        Some(id) => items.push((id, posting)),
+                        None => own.push(posting),
+                    }
+                }
+                if extent.detail != Detail::Legs {
+                    add_up(extent, &mut own, |_| (), |it| it);
+                    add_up(extent, &mut items, |it: &ItemPosting| it.0, |it| &mut it.1);
+                }
+                writer.push(&draft(&same[0]).token, &own, &items);
+                own.clear();
+                items.clear();
+            }
+        }
+        sections.extend(Some(writer.finish()).filter(|section| !section.is_empty()));
+        drafts.clear();
+    }
+}
+
+/// Leaves one posting of each asset, kind and form, and one more for each later block at which some take effect.
+#[inline]
+fn add_up<T: Copy, K: Ord>(
+    extent: &Extent,
+    all: &mut Vec<T>,
+    asset: impl Fn(&T) -> K,
+    posting: impl Fn(&mut T) -> &mut Posting,
+) {
+    let later = |it: &Posting| if it.effective < extent.span.end { 0 } else { it.effective };
+    let group = |&(mut it): &T| {
+        let (asset, it) = (asset(&it), posting(&mut it));
+        (asset, later(it), it.kind, it.form)
+    };
+    all.sort_unstable_by_key(group);
+    all.dedup_by(|next, sum| {
+        let is_same = group(next) == group(sum);
+        if is_same {
+            posting(sum).add(posting(next));
+        }
+        is_same
+    });
+    all.retain_mut(|it| {
+        let sum = posting(it);
+        sum.effective = later(sum).max(sum.source);
+        !sum.amount.is_zero() || sum.count != 0
+    });
+}

@@ -1,0 +1,247 @@
+//! Makes definitions' postings from their wallets' legs.
+//!
+//! The two sides of an internal transfer must meet, so all wallets' legs of a *window* of blocks are held together, as they
+//! are stored. A span whose legs would take too much memory is cut into several windows.
+
+mod drafts;
+mod repeats;
+mod threads;
+mod translate;
+
+use crate::HoldingsError;
+use crate::cpu;
+use crate::definition::{Definition, end_of};
+use crate::order::{Detail, Extent, Focus};
+use crate::section::Excerpt;
+use accounts::format::{Slice, shard_of};
+use accounts::{TokenRange, Want};
+use corvid::{Address, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use ledger::{Contracts, Ownership, View};
+use std::sync::Arc;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// The stored legs of one window, for each core. Summing them takes up to five times as much.
+const WINDOW_BYTES_PER_CORE: usize = 64 << 20;
+
+/// A window ends once one wallet has about so many legs in it.
+const WINDOW_LEGS: u64 = 1 << 20;
+
+const WALLETS_PER_READ: usize = 2048;
+const READS_AT_ONCE: usize = 8;
+
+/// Wallets are read in the order of so many bits of their shards, so that no shard is gone through for many reads.
+const SHARD_BITS: u8 = 16;
+
+/// Questions take turns to hold a window with more than this.
+const LARGE_WINDOW_BYTES: usize = 16 << 20;
+static LARGE_WINDOWS: Semaphore = Semaphore::const_new(2);
+
+/// Each definition's excerpts. A wallet that several of them have is read once.
+pub async fn excerpts(
+    accounts: &accounts::Reader,
+    view: &View,
+    definitions: &[Arc<Definition>],
+    extent: Extent,
+) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
+    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, is_background: false }.excerpts().await
+}
+
+/// The same at a low priority, for a job. Under [`Detail::Legs`] even what wallets bring and take has a posting for each leg.
+pub async fn excerpts_in_background(
+    accounts: &accounts::Reader,
+    view: &View,
+    definitions: &[Arc<Definition>],
+    extent: Extent,
+) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
+    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, is_background: true }.excerpts().await
+}
+
+pub struct Direct<'a> {
+    pub accounts: &'a accounts::Reader,
+    pub view: &'a View,
+    pub definitions: &'a [Arc<Definition>],
+    pub extent: Extent,
+    pub focus: &'a Focus,
+    pub is_background: bool,
+}
+
+/// What is to be made of legs.
+#[derive(Clone)]
+struct Terms {
+    extent: Extent,
+    focus: Focus,
+    /// Whether what wallets bring and take is left unsummed, so that the postings can be cut at any block.
+    carries_each_leg: bool,
+}
+
+impl Terms {
+    /// Whether a leg in the span can have a wanted posting for this stake.
+    fn concerns(&self, stake: &Ownership) -> bool {
+        self.extent.span.start < end_of(stake) && stake.from_block <= self.focus.until
+    }
+}
+
+/// Some wallets' legs in the blocks of `want`.
+struct Window {
+    /// In order of their wallets, each with the number of its dictionary.
+    slices: Vec<(Address, u32, Slice)>,
+    contracts: Vec<Contracts>,
+    want: Want,
+    bytes: usize,
+    _turn: Option<SemaphorePermit<'static>>,
+}
+
+enum Attempt {
+    Read(Window),
+    /// It would take about so many bytes.
+    Exceeds(usize),
+    /// It is given up meanwhile, since reads that were left standing could hold up those whose turn it is.
+    NeedsTurn,
+}
+
+impl Direct<'_> {
+    /// Each definition's excerpts of the whole span.
+    pub async fn excerpts(&self) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
+        let (terms, mut all) = (self.terms(), vec![Vec::new(); self.definitions.len()]);
+        let (wallets, mut rest, mut width) = (self.wallets(&terms), self.extent.span, u64::MAX);
+        while !rest.is_empty() {
+            let window = self.read(&wallets, first_of(rest, width), self.detail(&terms, WINDOW_LEGS)).await?;
+            let (span, has_room) = (window.want.span, window.bytes < most_bytes() / 2);
+            (rest.start, width) = (span.end, span.len().saturating_mul(if has_room { 2 } else { 1 }));
+            all = self.translate(window, terms.clone(), all).await?;
+        }
+        Ok(all)
+    }
+
+    /// The same for the span's first blocks, which it also gives. They end sooner only if some wallet has `at_least` legs
+    /// in them, or if more would take too much memory.
+    pub async fn first_legs(&self, at_least: u64) -> Result<(Span, Vec<Vec<Excerpt>>), HoldingsError> {
+        let mut terms = self.terms();
+        let window = self.read(&self.wallets(&terms), self.extent.span, accounts::Detail::Legs { at_least }).await?;
+        let span = window.want.span;
+        terms.extent = Extent { span, detail: Detail::Legs, ..terms.extent };
+        Ok((span, self.translate(window, terms, vec![Vec::new(); self.definitions.len()]).await?))
+    }
+
+    fn terms(&self) -> Terms {
+        let carries_each_leg = self.is_background && self.extent.detail == Detail::Legs;
+        Terms { extent: self.extent, focus: self.focus.clone(), carries_each_leg }
+    }
+
+    fn wallets(&self, terms: &Terms) -> Vec<Address> {
+        let stakes = self.definitions.iter().flat_map(|it| &*it.stakes).filter(|stake| terms.concerns(stake));
+        let mut wallets = stakes.map(|stake| stake.wallet).dedup().collect_vec();
+        if self.definitions.len() > 1 {
+            wallets.sort_unstable();
+            wallets.dedup();
+        }
+        if wallets.len() > WALLETS_PER_READ {
+            wallets.sort_by_cached_key(|wallet| shard_of(wallet, SHARD_BITS));
+        }
+        wallets
+    }
+
+    /// Totals have no positions. So they do only where no two wallets can share an event, and all the blocks count alike.
+    fn detail(&self, terms: &Terms, at_least: u64) -> accounts::Detail {
+        let span = self.extent.span;
+        let is_plain = |definition: &Arc<Definition>| {
+            let mut stakes = definition.stakes.iter().filter(|stake| terms.concerns(stake));
+            let is_unbroken = |it: &Ownership| it.from_block <= span.start && span.end <= end_of(it);
+            stakes.next().is_none_or(is_unbroken) && stakes.next().is_none()
+        };
+        match (self.extent.detail, self.definitions.iter().all(is_plain)) {
+            (Detail::Net, true) => accounts::Detail::Net,
+            (Detail::Net, false) => accounts::Detail::NetAndNames,
+            (Detail::Sums, true) => accounts::Detail::Totals,
+            _ => accounts::Detail::Legs { at_least },
+        }
+    }
+
+    /// The first blocks of `span` whose legs fit the memory.
+    async fn read(&self, wallets: &[Address], span: Span, detail: accounts::Detail) -> Result<Window, HoldingsError> {
+        let mut want = Want { span, detail, tokens: self.extent.tokens, only: self.focus.only.clone() };
+        let mut turn = None;
+        loop {
+            match self.try_read(wallets, &want, &mut turn).await? {
+                Attempt::Read(window) => return Ok(Window { _turn: turn, ..window }),
+                Attempt::Exceeds(bytes) => {
+                    want.span = first_of(want.span, want.span.len() / (bytes / most_bytes() + 1) as u64)
+                }
+                Attempt::NeedsTurn => turn = LARGE_WINDOWS.acquire().await.ok(),
+            }
+        }
+    }
+
+    async fn try_read(
+        &self,
+        wallets: &[Address],
+        want: &Want,
+        turn: &mut Option<SemaphorePermit<'static>>,
+    ) -> Result<Attempt, HoldingsError> {
+        let (Self { accounts, view, .. }, family) = (self, self.extent.family);
+        let read = |start: usize| {
+            let some = &wallets[start..wallets.len().min(start + WALLETS_PER_READ)];
+            let found = match self.is_background {
+                true => accounts.read_in_background(view, family, some, want.clone()).boxed(),
+                false => accounts.read(view, family, some, want.clone()).boxed(),
+            };
+            found.map(move |found| found.map(|found| (some, found)))
+        };
+        let mut reads = stream::iter((0..wallets.len()).step_by(WALLETS_PER_READ))
+            .map(read)
+            .buffer_unordered(READS_AT_ONCE)
+            .boxed();
+        let mut window =
+            Window { slices: Vec::new(), contracts: Vec::new(), want: want.clone(), bytes: 0, _turn: None };
+        let mut done = 0;
+        while let Some((some, found)) = reads.try_next().await? {
+            done += some.len();
+            window.want.span.end = window.want.span.end.min(found.want.span.end);
+            window.bytes += found.slices.iter().map(|(_, slice)| slice.bytes()).sum::<usize>();
+            let dictionary = window.contracts.len() as u32;
+            window.contracts.push(view.contracts.clone());
+            window.slices.extend(found.slices.into_iter().map(|(nth, slice)| (some[nth as usize], dictionary, slice)));
+            if done < wallets.len() && window.bytes > most_bytes() && want.span.len() > 1 {
+                return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + most_bytes() / 2));
+            }
+            if window.bytes > LARGE_WINDOW_BYTES && turn.is_none() && !self.is_background {
+                let Ok(free) = LARGE_WINDOWS.try_acquire() else { return Ok(Attempt::NeedsTurn) };
+                *turn = Some(free);
+            }
+        }
+        Ok(Attempt::Read(window))
+    }
+
+    /// Adds a window's postings to those of the earlier ones.
+    async fn translate(
+        &self,
+        mut window: Window,
+        terms: Terms,
+        earlier: Vec<Vec<Excerpt>>,
+    ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
+        if window.slices.is_empty() {
+            return Ok(earlier);
+        }
+        let (definitions, is_background) = (self.definitions.to_vec(), self.is_background);
+        let bytes =
+            window.bytes * translate::GROWTH + earlier.iter().flatten().map(|it| it.section.len()).sum::<usize>();
+        let work = move || {
+            window.slices.sort_by_key(|it| it.0);
+            let threads = if is_background { 1 } else { runtime::cores() };
+            let each = definitions.iter().zip(earlier);
+            each.map(|(definition, earlier)| translate::add(definition, &window, &terms, threads, earlier)).collect()
+        };
+        if is_background { cpu::in_background(work).await } else { cpu::compute(bytes, TokenRange::ALL, work).await }
+    }
+}
+
+fn most_bytes() -> usize {
+    WINDOW_BYTES_PER_CORE * runtime::cores()
+}
+
+/// Its first `blocks`, and at least one.
+pub(crate) fn first_of(span: Span, blocks: u64) -> Span {
+    Span::new(span.start, span.end.min(span.start.saturating_add(blocks.max(1))))
+}

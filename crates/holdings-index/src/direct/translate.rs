@@ -1,0 +1,268 @@
+//! What legs mean to a definition. Pure CPU.
+//!
+//! A leg counts while its wallet is owned. It is part of what the wallet brings whenever that joins later, and of what it
+//! takes whenever it leaves. An event that names wallets counts once, from the first block at which any of them is owned.
+
+use super::drafts::Drafts;
+use super::repeats::{Repeats, Seen};
+use super::threads::share;
+use super::{Terms, Window};
+use crate::definition::{Definition, end_of};
+use crate::order::{Detail, Extent};
+use crate::posting::{Kind, Posting};
+use crate::section::{self, Excerpt, Malformed};
+use crate::{Amount, HoldingsError};
+use accounts::{Family, Leg, Role, TokenRange, Total, Visitor};
+use bytes::Bytes;
+use corvid::{Address, Height, Position, U256, token::Form};
+use foldhash::HashMap;
+use itertools::Itertools;
+use ledger::Ownership;
+
+/// A byte of stored legs is about as much work as so many of a section.
+pub const GROWTH: usize = 4;
+
+/// Another thread pays for so much of stored legs.
+const BYTES_PER_THREAD: usize = 512 << 10;
+
+/// The most sums that are kept of what one wallet brings and takes, before their postings are drafted.
+const MOST_CARRIED: usize = 1 << 16;
+
+/// One wallet's stakes, and the place of one of its slices.
+type Task<'a> = (&'a [Ownership], usize);
+
+/// `earlier` with the postings of the window. Unless every leg is wanted, no token is in two of the excerpts.
+pub fn add(
+    definition: &Definition,
+    window: &Window,
+    terms: &Terms,
+    most_threads: usize,
+    mut earlier: Vec<Excerpt>,
+) -> Result<Vec<Excerpt>, HoldingsError> {
+    let tasks = tasks(definition, window, terms);
+    let bytes: usize = tasks.iter().map(|&(_, nth)| window.slices[nth].2.bytes()).sum();
+    let threads = (bytes / BYTES_PER_THREAD).clamp(1, most_threads);
+    let repeats = repeats(&tasks, window, terms, threads)?;
+    let drafted = share(threads.min(tasks.len()), tasks.iter(), |tasks| {
+        let (drafts, (carried, contested)) = (Drafts::new(terms.extent), Default::default());
+        let mut drafting = Drafting { terms, repeats: &repeats, stakes: &[], drafts, carried, contested };
+        for &(stakes, nth) in tasks {
+            drafting.turn_to(stakes);
+            window.visit(nth, &mut drafting)?;
+        }
+        drafting.turn_to(&[]);
+        Ok::<_, HoldingsError>(drafting)
+    });
+    let mut drafted: Vec<Drafting<'_>> = drafted.into_iter().try_collect()?;
+    let contested = drafted.iter_mut().flat_map(|it| std::mem::take(&mut it.contested));
+    let winners = contested.sorted_unstable_by_key(|it| (it.0, it.2.effective)).dedup_by(|a, b| a.0 == b.0);
+    winners.for_each(|(_, token, posting)| drafted[0].drafts.push(token, None, posting));
+
+    let finish = |all: &mut dyn Iterator<Item = Drafting<'_>>| all.flat_map(|it| it.drafts.finish()).collect_vec();
+    let sections = share(drafted.len(), drafted.into_iter(), finish).into_iter().flatten();
+    let known = earlier.len();
+    earlier.extend(sections.map(|section| Excerpt { section, sources: terms.extent.span }));
+    if terms.extent.detail == Detail::Legs || earlier.len() <= known.max(1) {
+        return Ok(earlier);
+    }
+    Ok(combined(&earlier, terms.extent, threads)?)
+}
+
+fn tasks<'a>(definition: &'a Definition, window: &Window, terms: &Terms) -> Vec<Task<'a>> {
+    let mut tasks = Vec::new();
+    for all in definition.stakes.chunk_by(|a, b| a.wallet == b.wallet) {
+        let rest = &all[all.iter().take_while(|it| !terms.concerns(it)).count()..];
+        let stakes = &rest[..rest.iter().take_while(|it| terms.concerns(it)).count()];
+        let Some(&Ownership { wallet, .. }) = stakes.first() else { continue };
+        let first = window.slices.partition_point(|it| it.0 < wallet);
+        tasks.extend(
+            (first..window.slices.len()).take_while(|&nth| window.slices[nth].0 == wallet).map(|nth| (stakes, nth)),
+        );
+    }
+    tasks
+}
+
+fn repeats(tasks: &[Task<'_>], window: &Window, terms: &Terms, threads: usize) -> Result<Repeats, HoldingsError> {
+    if tasks.iter().map(|(stakes, _)| stakes[0].wallet).all_equal() {
+        return Ok(Repeats::default());
+    }
+    let has_sides = terms.extent.detail != Detail::Net && !terms.focus.only_counts;
+    let seen = share(threads, tasks.iter(), |tasks| {
+        let mut noting = Noting { stakes: &[], has_sides, seen: Seen::new(threads) };
+        for &(stakes, nth) in tasks {
+            noting.stakes = stakes;
+            window.visit(nth, &mut noting)?;
+        }
+        Ok::<_, HoldingsError>(noting.seen)
+    });
+    Ok(Repeats::among(seen.into_iter().try_collect()?, threads))
+}
+
+/// An excerpt for each of some ranges of tokens.
+fn combined(excerpts: &[Excerpt], extent: Extent, threads: usize) -> Result<Vec<Excerpt>, Malformed> {
+    let of_range = |range| {
+        let cut = |it: &Excerpt| Ok(Excerpt { section: section::cut(it.section.clone(), range)?, sources: it.sources });
+        extent.detail.combine(&excerpts.iter().map(cut).collect::<Result<Vec<_>, _>>()?, extent.span)
+    };
+    let ranges = TokenRange::split(if threads > 1 { 2 * threads } else { 1 });
+    let sections = share(threads, ranges.into_iter(), |ranges| ranges.map(of_range).collect_vec());
+    let sections = sections.into_iter().flatten().filter_ok(|section: &Bytes| !section.is_empty());
+    sections.map_ok(|section| Excerpt { section, sources: extent.span }).collect()
+}
+
+impl Window {
+    fn visit(&self, nth: usize, visitor: &mut impl Visitor) -> Result<(), HoldingsError> {
+        let (_, dictionary, slice) = &self.slices[nth];
+        let visited = slice.visit(&self.want, &self.contracts[*dictionary as usize], visitor);
+        visited.map_err(|error| HoldingsError::Unavailable(error.to_string()))
+    }
+}
+
+/// The place of the first of a wallet's stakes that has not ended by `block`.
+#[inline]
+fn next_at(stakes: &[Ownership], block: Height) -> usize {
+    stakes.partition_point(|stake| end_of(stake) <= block)
+}
+
+/// The first pass, which looks for [`Repeats`].
+struct Noting<'a> {
+    stakes: &'a [Ownership],
+    /// Whether internal transfers are told from others.
+    has_sides: bool,
+    seen: Seen,
+}
+
+impl Visitor for Noting<'_> {
+    #[inline]
+    fn leg(&mut self, &Leg { position, role, .. }: &Leg) {
+        let next = || self.stakes.get(next_at(self.stakes, position.block));
+        let counts = match role {
+            Role::Named => next().is_some(),
+            Role::Received | Role::Sent => self.has_sides && next().is_some_and(|it| it.from_block <= position.block),
+            Role::ToSelf => false,
+        };
+        if counts {
+            self.seen.add(position, role);
+        }
+    }
+
+    fn total(&mut self, _: &Total) {}
+}
+
+/// A token, its item, and the form of its events.
+type Measured = (Address, Option<U256>, Form);
+
+/// The second pass, which makes the postings.
+struct Drafting<'a> {
+    terms: &'a Terms,
+    repeats: &'a Repeats,
+    /// Those of the wallet that is being visited. Their *edges* are their starts and ends, which are numbered in order.
+    stakes: &'a [Ownership],
+    drafts: Drafts,
+    /// The sums of the wallet's legs, by the first wanted edge that comes after them.
+    carried: HashMap<(Measured, usize), Posting>,
+    /// The counts of events that name other wallets too.
+    contested: Vec<(Position, Address, Posting)>,
+}
+
+impl<'a> Drafting<'a> {
+    fn turn_to(&mut self, stakes: &'a [Ownership]) {
+        if !std::ptr::eq(stakes, self.stakes) {
+            self.draft_carried();
+            self.stakes = stakes;
+        }
+    }
+
+    /// A total has no position, and stands at the span's first block.
+    #[inline]
+    fn take(&mut self, total: &Total, position: Option<Position>) {
+        let (&Total { token, item, form, role, amount, count }, extent) = (total, &self.terms.extent);
+        let source = position.map_or(extent.span.start, |it| it.block);
+        let posting = Posting { kind: Kind::In, form, source, effective: source, amount, count };
+        if role == Role::Named {
+            return self.count(token, position, posting);
+        }
+        if self.terms.focus.only_counts {
+            return;
+        }
+        // All that a wallet has brought and taken within the span cancels out of a net balance.
+        let block = if extent.detail == Detail::Net { extent.span.last() } else { source };
+        let next = next_at(self.stakes, block);
+        let is_owned = self.stakes.get(next).is_some_and(|stake| stake.from_block <= block);
+        let change = if role == Role::Sent { Posting { amount: -amount, count: -count, ..posting } } else { posting };
+        let is_internal = || position.is_some_and(|it| self.repeats.is_internal(it));
+        let own = match (role, extent.detail) {
+            _ if !is_owned => None,
+            (_, Detail::Net) => (role != Role::ToSelf).then_some(change),
+            (Role::Received, _) => (!is_internal()).then_some(posting),
+            (Role::Sent, _) if !is_internal() => Some(Posting { kind: Kind::Out, ..posting }),
+            _ => Some(Posting { kind: Kind::Internal, ..posting }),
+        };
+        own.inspect(|&own| self.drafts.push(token, item, own));
+        let edge = 2 * next + usize::from(is_owned);
+        if role == Role::ToSelf || self.edge(edge).is_none() {
+            return;
+        }
+        if self.terms.carries_each_leg {
+            let mut edges = edge..;
+            while let Some((kind, effective)) = edges.next().and_then(|edge| self.edge(edge)) {
+                self.drafts.push(token, item, Posting { kind, effective, ..change });
+            }
+        } else {
+            self.carried.entry(((token, item, form), edge)).and_modify(|sum| sum.add(&change)).or_insert(change);
+            if self.carried.len() == MOST_CARRIED {
+                self.draft_carried();
+            }
+        }
+    }
+
+    fn count(&mut self, token: Address, position: Option<Position>, posting: Posting) {
+        let Some(stake) = self.stakes.get(next_at(self.stakes, posting.source)) else { return };
+        let kind = if self.terms.extent.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded };
+        let posting =
+            Posting { kind, effective: posting.source.max(stake.from_block), amount: Amount::ZERO, ..posting };
+        match position.filter(|&it| self.repeats.names_several(it)) {
+            Some(position) => self.contested.push((position, token, posting)),
+            None => self.drafts.push(token, None, posting),
+        }
+    }
+
+    /// What happens at an edge, and its block, if that is wanted.
+    #[inline]
+    fn edge(&self, nth: usize) -> Option<(Kind, Height)> {
+        let stake = self.stakes.get(nth / 2)?;
+        let (kind, block) =
+            if nth.is_multiple_of(2) { (Kind::Joined, stake.from_block) } else { (Kind::Left, end_of(stake)) };
+        (block <= self.terms.focus.until && block != Height::MAX).then_some((kind, block))
+    }
+
+    /// One posting for each asset and edge, however many legs it has.
+    fn draft_carried(&mut self) {
+        if self.carried.is_empty() {
+            return;
+        }
+        let carried = std::mem::take(&mut self.carried).into_iter().sorted_unstable_by_key(|it| it.0).collect_vec();
+        for same in carried.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let ((((token, item, _), mut edge), mut sum), mut rest) = (same[0], same[1..].iter().peekable());
+            while let Some((kind, effective)) = self.edge(edge) {
+                if !sum.amount.is_zero() || sum.count != 0 {
+                    self.drafts.push(token, item, Posting { kind, effective, ..sum });
+                }
+                edge += 1;
+                rest.next_if(|it| it.0.1 == edge).inspect(|more| sum.add(&more.1));
+            }
+        }
+    }
+}
+
+impl Visitor for Drafting<'_> {
+    #[inline]
+    fn leg(&mut self, &Leg { position, token, item, form, role, amount }: &Leg) {
+        self.take(&Total { token, item, form, role, amount: amount.into(), count: 1 }, Some(position));
+    }
+
+    #[inline]
+    fn total(&mut self, total: &Total) {
+        self.take(total, None);
+    }
+}
