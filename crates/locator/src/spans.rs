@@ -26,6 +26,16 @@ impl Spans {
         Self::union(self.0.iter().flat_map(|&span| other.within(span)).collect())
     }
 
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = Vec::new();
+        for &span in &self.0 {
+            let mut start = span.start;
+            rest.extend(other.within(span).map(|it| Span::new(std::mem::replace(&mut start, it.end), it.start)));
+            rest.push(Span::new(start, span.end));
+        }
+        Self::union(rest)
+    }
+
     /// Its spans, cut to `span`.
     pub fn within(&self, span: Span) -> impl Iterator<Item = Span> {
         let rest = &self.0[self.0.partition_point(|it| it.end <= span.start)..];

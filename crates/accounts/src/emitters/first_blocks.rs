@@ -1,18 +1,12 @@
-//! The first block at which each contract emitted each kind of event. There are millions, so each takes 16 bytes.
+//! The first block at which each contract showed each sign. There are millions, so each takes 16 bytes.
 //!
 //! The table is probed for every third event of a backfill, and is far larger than the processor's cache. A general map
 //! waits for one miss at a time, and for one on each of a contract's facts. Here those lie side by side, and come in batches.
 
-use crate::claims::part;
-use crate::posting::{Kind, Posting};
-use crate::section::{Excerpt, Malformed};
-use corvid::{Address, Height, PREFETCH_DISTANCE, prefetch, token::Form};
-use ledger::DecoderVersion;
+use super::fact::{BLOCK_BITS, CONTRACT_SHIFT, Emitter, Fact};
+use corvid::{PREFETCH_DISTANCE, prefetch};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 
-const BLOCK_BITS: u32 = 40;
-const CONTRACT_SHIFT: u32 = BLOCK_BITS + 8;
 const SHARDS: usize = 32;
 
 /// Facts whose places are loaded together.
@@ -24,140 +18,35 @@ const WRITTEN_BATCH: usize = 256;
 /// Probes that are made under one taking of the locks, for which the threads of large answers contend.
 const LOCKED_BATCH: usize = 1024;
 
-/// 80 bits of a hash of a contract's address, at the top.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Emitter(u128);
+/// No fact is zero.
+const NONE: Fact = Fact(0);
 
 impl Emitter {
     #[inline]
-    pub fn new(contract: &Address) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_128(contract.as_slice()) << CONTRACT_SHIFT)
-    }
-
-    /// What is undecoded depends on the version, so under each the contract counts as another.
-    #[inline]
-    pub fn under(decoder: DecoderVersion, contract: &Address) -> Self {
-        Self::new(contract).salted(decoder)
-    }
-
-    #[inline]
-    fn salted(self, decoder: DecoderVersion) -> Self {
-        Self(self.0 ^ u128::from(decoder.next().0).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39d) << CONTRACT_SHIFT)
-    }
-
-    /// The token that it stands under in a list of emitters. Its second half is zero, and takes no room.
-    #[inline]
-    pub fn token(self) -> Address {
-        Address::right_padding_from(&self.0.to_be_bytes())
-    }
-
-    /// By the byte that picks its list, so that reading one list stays within few pages of memory.
-    #[inline]
     fn shard(self) -> usize {
-        (self.0 >> (CONTRACT_SHIFT + 8)) as usize % SHARDS
+        (self.0 >> CONTRACT_SHIFT) as usize % SHARDS
     }
 
-    /// Not by the top bits: lists come in their order, and would pile up at one end of a table that is still small.
+    /// Not by the top bits: runs' facts come in their order, and would pile up at one end of a table that is still small.
     #[inline]
     fn home(self, slots: usize) -> usize {
-        part(((self.0 >> 64) as u64).rotate_left(32), slots)
+        ((u128::from(((self.0 >> 64) as u64).rotate_left(32)) * slots as u128) >> 64) as usize
     }
 }
 
-/// That a contract emitted a kind of event in a block. It is never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fact(u128);
-
-const NONE: Fact = Fact(0);
-
-impl Fact {
-    /// All that excerpts of a list of emitters say, in no order.
-    pub fn all_in(decoder: DecoderVersion, excerpts: &[Excerpt]) -> Result<Vec<Self>, Malformed> {
-        let mut facts = Vec::with_capacity(excerpts.iter().map(|it| it.section.len()).sum::<usize>() / 8);
-        for excerpt in excerpts {
-            excerpt.each_posting(
-                #[inline(always)]
-                |token, _, posting| facts.push(Self::listed(decoder, token, posting)),
-            )?;
-        }
-        Ok(facts)
-    }
-
-    /// What a list of emitters says by a posting of `token`.
-    #[inline]
-    fn listed(decoder: DecoderVersion, token: &Address, posting: &Posting) -> Self {
-        let hash = u128::from_be_bytes(*token.first_chunk().expect("16 of 20 bytes"));
-        Self::of(decoder, Emitter(hash >> CONTRACT_SHIFT << CONTRACT_SHIFT), posting.kind, posting.form, posting.source)
-    }
-
-    /// The earliest of `facts` as lists of emitters have them, whatever the decoder, and in their order.
-    pub(crate) fn to_list(decoder: DecoderVersion, mut facts: Vec<Self>) -> Vec<ListedFact> {
-        let salt = Emitter(0).salted(decoder).0;
-        facts.iter_mut().filter(|fact| fact.is_undecoded()).for_each(|fact| fact.0 ^= salt);
-        facts.sort_unstable();
-        facts.dedup_by_key(|fact| fact.0 >> BLOCK_BITS);
-        facts.into_iter().map(ListedFact).collect()
-    }
-
-    /// Keeps the earliest of each contract's facts of one kind, in no order.
-    pub(crate) fn keep_earliest(facts: &mut Vec<Self>) {
-        let mut table = Table::default();
-        table.reserve(facts.len());
-        let mut is_in_order = true;
-        facts.retain(|&fact| {
-            let known = table.slots[table.place(fact)];
-            is_in_order &= known <= fact;
-            table.note(fact)
-        });
-        // If an earlier one came after a later one, the table now turns that away too.
-        if !is_in_order {
-            facts.retain(|&fact| table.note(fact));
-        }
-    }
-
-    /// `kind` is one that only counts events.
-    #[inline]
-    pub(crate) fn of(decoder: DecoderVersion, emitter: Emitter, kind: Kind, form: Form, block: Height) -> Self {
-        assert!(block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
-        let emitter = if kind == Kind::Undecoded { emitter.salted(decoder) } else { emitter };
-        Self(emitter.0 | u128::from((kind as u8) << 4 | form as u8) << BLOCK_BITS | u128::from(block))
-    }
-
-    #[inline]
-    pub fn block(self) -> Height {
-        self.0 as Height & ((1 << BLOCK_BITS) - 1)
-    }
-
-    #[inline]
-    pub fn kind(self) -> (Kind, Form) {
-        let byte = usize::from((self.0 >> BLOCK_BITS) as u8);
-        (Kind::ALL[(byte >> 4) % Kind::ALL.len()], Form::ALL[(byte & 0xf) % Form::ALL.len()])
-    }
-
-    pub(crate) fn is_undecoded(self) -> bool {
-        self.kind().0 == Kind::Undecoded
-    }
-
-    #[inline]
-    fn emitter(self) -> Emitter {
-        Emitter(self.0 >> CONTRACT_SHIFT << CONTRACT_SHIFT)
-    }
-}
-
-/// A fact as a list of emitters says it.
-#[derive(Clone, Copy)]
-pub struct ListedFact(Fact);
-
-impl ListedFact {
-    #[inline(always)]
-    pub fn token(self) -> Address {
-        self.0.emitter().token()
-    }
-
-    #[inline(always)]
-    pub fn posting(self) -> Posting {
-        let ((kind, form), block) = (self.0.kind(), self.0.block());
-        Posting::one_event(kind, form, block, block)
+/// Keeps the earliest of each contract's facts of one sign, in no order.
+pub fn keep_earliest(facts: &mut Vec<Fact>) {
+    let mut table = Table::default();
+    table.reserve(facts.len());
+    let mut is_in_order = true;
+    facts.retain(|&fact| {
+        let known = table.slots[table.place(fact)];
+        is_in_order &= known <= fact;
+        table.note(fact) && known != fact
+    });
+    // If an earlier one came after a later one, the table now turns that away too.
+    if !is_in_order {
+        facts.retain(|&fact| table.note(fact));
     }
 }
 
@@ -190,7 +79,7 @@ impl FirstBlocks {
         firsts
     }
 
-    /// Calls `each` with an emitter's place and its first of each kind.
+    /// Calls `each` with an emitter's place and its first of each sign.
     #[inline]
     pub fn of(&self, emitters: &[Emitter], mut each: impl FnMut(usize, Fact)) {
         for (round, emitters) in emitters.chunks(LOCKED_BATCH).enumerate() {
@@ -213,24 +102,8 @@ impl FirstBlocks {
         }
     }
 
-    /// Those of `facts` that it has neither of their own block nor of an earlier one.
-    pub(crate) fn lacking(&self, facts: Vec<Fact>) -> Vec<Fact> {
-        let (emitters, mut is_known): (Vec<_>, Vec<_>) = facts.iter().map(|fact| (fact.emitter(), false)).unzip();
-        self.of(&emitters, |nth, first| is_known[nth] |= first.kind() == facts[nth].kind() && first <= facts[nth]);
-        facts.into_iter().zip(is_known).filter(|&(_, is_known)| !is_known).map(|(fact, _)| fact).collect()
-    }
-
-    pub fn all(&self, is_wanted: impl Fn(Fact) -> bool) -> Vec<Fact> {
-        let mut all = Vec::new();
-        for shard in &self.0 {
-            all.extend(shard.read().slots.iter().filter(|&&fact| fact != NONE && is_wanted(fact)));
-        }
-        all
-    }
-
-    /// Forgets everything, and frees the memory.
-    pub fn clear(&self) {
-        self.0.iter().for_each(|shard| *shard.write() = Table::default());
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|shard| shard.read().len).sum()
     }
 }
 
@@ -264,7 +137,7 @@ impl Table {
         prefetch(&self.slots[(home + 3).min(self.slots.len() - 1)]);
     }
 
-    /// The slot that has a fact's contract and kind, or else is free for them.
+    /// The slot that has a fact's contract and sign, or else is free for them.
     #[inline(always)]
     fn place(&self, fact: Fact) -> usize {
         let mut at = fact.emitter().home(self.slots.len());
@@ -290,16 +163,18 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::emitters::Sign;
+    use corvid::{Address, Height, token::Form};
     use itertools::Itertools;
     use proptest::{collection::vec, prelude::*};
     use std::collections::BTreeMap;
 
     proptest! {
         #[test]
-        fn it_keeps_the_first_block_of_each_kind(batches in vec(vec((0..400u64, 0..4usize, 0..50u64), 0..300), 1..8)) {
+        fn it_keeps_the_first_block_of_each_sign(batches in vec(vec((0..400u64, 0..4usize, 0..50u64), 0..300), 1..8)) {
             let contract = |nth: u64| Address::left_padding_from(&nth.to_be_bytes());
             let fact = |&(nth, form, block): &(u64, usize, Height)| {
-                Fact::of(DecoderVersion(0), Emitter::new(&contract(nth)), Kind::Irregular, Form::ALL[form], block)
+                Fact::new(Emitter::new(&contract(nth)), Sign::Irregular(Form::ALL[form]), block)
             };
             let (table, mut model) = (FirstBlocks::default(), BTreeMap::new());
             for batch in batches {
@@ -307,7 +182,7 @@ mod tests {
                 firsts.sort_unstable();
                 let expected = (0..batch.len()).filter(|&nth| {
                     let (contract, form, block) = batch[nth];
-                    let first = model.entry((contract, Form::ALL[form])).or_insert(block);
+                    let first = model.entry((contract, Sign::Irregular(Form::ALL[form]))).or_insert(block);
                     *first = block.min(*first);
                     *first == block
                 });
@@ -315,8 +190,8 @@ mod tests {
             }
             let mut found = BTreeMap::new();
             let emitters: Vec<_> = (0..2000).rev().map(|nth| Emitter::new(&contract(nth))).collect();
-            table.of(&emitters, |nth, it| assert!(found.insert((1999 - nth as u64, it.kind().1), it.block()).is_none()));
-            prop_assert_eq!(table.all(|_| true).len(), model.len());
+            table.of(&emitters, |nth, it| assert!(found.insert((1999 - nth as u64, it.sign()), it.block()).is_none()));
+            prop_assert_eq!(table.len(), model.len());
             prop_assert_eq!(found, model);
         }
     }

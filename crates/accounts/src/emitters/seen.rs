@@ -1,99 +1,58 @@
-//! What a worker has seen of each contract in signed blocks, so that its later files need not list that again.
+//! What a worker has seen of each contract in signed blocks, so that its later runs need not list that again.
+//!
+//! It does not matter what became of the earlier block's run. No worker can have seen a block before a fact's very first
+//! one, so every run that covers that block lists the fact. If no run does, the block is read from the stored events.
 
-use crate::FirstBlocks;
-use corvid::{Height, PREFETCH_DISTANCE};
-use ledger::{Contracts, DecoderVersion};
+use super::{Fact, first_blocks::FirstBlocks};
+use crate::Family;
 use parking_lot::Mutex;
-use segment::{Emission, Emissions};
+use std::sync::Arc;
 
-#[derive(Default)]
-pub struct SeenEmitters {
-    pub(crate) firsts: FirstBlocks,
-    by_id: Mutex<ById>,
-}
+/// That of balances, and those of the active decoder and the next.
+const FAMILIES_KEPT: usize = 3;
 
-/// It turns most emissions away at one load each, before they are hashed and sought among the first blocks.
+/// Which events are undecoded depends on the version, so each family has its own table. The last used comes last.
 #[derive(Default)]
-struct ById {
-    contracts: Contracts,
-    /// Which events are undecoded depends on it.
-    decoder: DecoderVersion,
-    /// Signs in the low byte. Above it, a block by which the contract had shown them all.
-    seen: Vec<u64>,
-}
+pub struct SeenEmitters(Mutex<Vec<(Family, Arc<FirstBlocks>)>>);
 
 impl SeenEmitters {
     /// Forgets everything, and frees the memory.
     pub fn clear(&self) {
-        self.firsts.clear();
-        *self.by_id.lock() = ById::default();
+        self.0.lock().clear();
     }
 
-    /// Notes the listed emissions, and gives at least those with a sign that no earlier block is known to have.
-    pub(crate) fn sift(
-        &self,
-        Emissions { listed, contracts, .. }: &Emissions,
-        decoder: DecoderVersion,
-    ) -> Vec<Emission<u32>> {
-        let ById { contracts: known, decoder: last, seen } = &mut *self.by_id.lock();
-        if std::mem::replace(last, decoder) != decoder {
-            seen.fill(0);
-        }
-        if !known.includes(contracts.version()) {
-            // A ledger that has gone back gives its last IDs to other contracts.
-            if !contracts.includes(known.version()) {
-                seen.clear();
-            }
-            seen.resize(contracts.len() as usize, 0);
-            *known = contracts.clone();
-        }
-        let mut news = Vec::new();
-        for (nth, emission) in listed.iter().enumerate() {
-            listed.get(nth + PREFETCH_DISTANCE).inspect(|later| corvid::prefetch(&seen[later.contract as usize]));
-            if note(&mut seen[emission.contract as usize], emission.signs.0, emission.block) {
-                news.push(*emission);
-            }
-        }
-        news
+    /// Notes `facts`, and gives those that no earlier block is known to have shown.
+    pub(crate) fn sift(&self, family: Family, facts: &[Fact]) -> Vec<Fact> {
+        self.table(family).note(facts)
     }
-}
 
-/// Whether `signs` may be news at `block`.
-#[inline]
-fn note(seen: &mut u64, signs: u8, block: Height) -> bool {
-    let (known, by) = (*seen as u8, *seen >> 8);
-    if signs & !known == 0 && by < block {
-        return false;
+    fn table(&self, family: Family) -> Arc<FirstBlocks> {
+        let mut tables = self.0.lock();
+        let table = tables.extract_if(.., |(own, _)| *own == family).next().map(|it| it.1).unwrap_or_default();
+        if tables.len() == FAMILIES_KEPT {
+            tables.remove(0);
+        }
+        tables.push((family, table.clone()));
+        table
     }
-    let by = if known & !signs == 0 { block } else { by.max(block) };
-    *seen = by << 8 | u64::from(known | signs);
-    true
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::emitters::{Emitter, Sign};
     use corvid::Address;
-    use proptest::{collection::vec, prelude::*};
-    use segment::Signs;
+    use ledger::DecoderVersion;
 
-    proptest! {
-        #[test]
-        fn only_what_an_earlier_block_has_shown_is_turned_away(steps in vec((0..8usize, 0..2u32, 1..8u8, 0..9u64), 1..40)) {
-            let dictionaries = [&[2, 1][..], &[1, 2], &[1, 2, 3]].map(|bytes| {
-                let mut contracts = Contracts::default();
-                contracts.extend(bytes.iter().copied().map(Address::repeat_byte));
-                contracts
-            });
-            let (seen, mut all) = (SeenEmitters::default(), Vec::<(Address, u8, Height)>::new());
-            for (nth, contract, signs, block) in steps {
-                let contracts = dictionaries[nth.min(2)].clone();
-                let (address, listed) = (*contracts.get(contract).unwrap(), vec![Emission { contract, signs: Signs(signs), block }]);
-                let shown = all.iter().filter(|it| it.0 == address && it.2 < block).fold(0, |shown, it| shown | it.1);
-                let news = seen.sift(&Emissions { listed, unlisted: Vec::new(), contracts }, DecoderVersion(0));
-                prop_assert!(!news.is_empty() || signs & !shown == 0);
-                all.push((address, signs, block));
-            }
-        }
+    #[test]
+    fn only_what_an_earlier_block_has_shown_under_the_same_decoder_is_left_out() {
+        let seen = SeenEmitters::default();
+        let is_listed = |(block, decoder)| {
+            let fact = Fact::new(Emitter::new(&Address::ZERO), Sign::Undecoded, block);
+            seen.sift(Family::Undecoded(DecoderVersion(decoder)), &[fact]) == [fact]
+        };
+        // Block 50 is sealed again, as after a commit that failed.
+        let steps = [(50, 1), (60, 1), (50, 1), (200, 2), (210, 2), (40, 1), (50, 1)];
+        assert_eq!(steps.map(is_listed), [true, false, true, true, false, true, false]);
     }
 }

@@ -1,15 +1,32 @@
-//! Gets accounts' legs over a span of blocks: from runs where there are any, and from the stored events elsewhere.
+//! Gets accounts' legs over a span of blocks: from `runs` where there are any, and from the stored events elsewhere.
+//!
+//! Blocks that no readable run covers are holes. The tip's are `recent`, and in memory. Others take a `scan`, which is
+//! `remembered`. If that would be long, a question has `patience` with the runs that are being built.
 
-use crate::emitters::Emitted;
-use crate::format::Slice;
+pub(crate) mod patience;
+pub(crate) mod recent;
+mod remembered;
+pub(crate) mod runs;
+pub(crate) mod scan;
+pub(crate) mod turns;
+
+use crate::emitters::Emitters;
+use crate::format::{Files, Malformed, Slice};
 use crate::{Family, Leg, TokenRange, Total};
 use corvid::{Address, Height, Span};
-use ledger::{DecoderVersion, Ledger, View};
-use locator::Locator;
+use futures::FutureExt;
+use ledger::locator::RunId;
+use ledger::{Contracts, Ledger, State, View};
+use locator::{Locator, Spans, overlap};
+use patience::{Patience, Waited};
+use recent::Recent;
+use remembered::Memos;
+use scan::Scanner;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use store::Store;
+use store::{Remote, Store};
+use turns::{Class, Turns};
 
 /// How much a caller needs to know of the legs within a span. It may always be given single legs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +62,8 @@ pub struct Found {
     pub slices: Vec<(u32, Slice)>,
     /// What they are to be visited with. Under [`Detail::Legs`] its span may end sooner than was asked, but is not empty.
     pub want: Want,
+    /// Likewise. The runs may be newer than the caller's view, and so may their dictionary.
+    pub contracts: Contracts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -57,8 +76,60 @@ pub enum ReadError {
     Unavailable(String),
 }
 
+impl From<store::StoreError> for ReadError {
+    fn from(error: store::StoreError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<Malformed> for ReadError {
+    fn from(error: Malformed) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl store::RemoteError for ReadError {
+    fn is_final(&self) -> bool {
+        false
+    }
+}
+
+pub(crate) fn unavailable(cause: impl ToString) -> ReadError {
+    ReadError::Unavailable(cause.to_string())
+}
+
+/// Each with the place of its account.
+pub(crate) type Slices = Vec<(u32, Slice)>;
+
+/// The accounts of one read, in rising order, each with its place in the question.
+pub(crate) struct Accounts {
+    pub addresses: Vec<Address>,
+    pub places: Vec<u32>,
+}
+
+impl Accounts {
+    fn new(accounts: &[Address]) -> Self {
+        let mut sorted = Vec::from_iter(accounts.iter().copied().zip(0..));
+        sorted.sort_unstable();
+        let (addresses, places) = sorted.into_iter().unzip();
+        Self { addresses, places }
+    }
+}
+
 /// Every node runs one, whatever its roles: it also reads the node's own files for the others.
-pub struct Reader;
+#[derive(Clone)]
+pub struct Reader(pub(crate) Arc<Parts>);
+
+pub(crate) struct Parts {
+    pub remote: Remote,
+    pub locator: Arc<Locator>,
+    pub files: Arc<Files>,
+    pub turns: Turns,
+    pub recent: Recent,
+    pub scanner: Scanner,
+    pub memos: Memos,
+    pub emitters: Emitters,
+}
 
 impl Reader {
     /// `silence` is how long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
@@ -70,7 +141,22 @@ impl Reader {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        todo!()
+        let share = |percent: u64| cache_bytes / 100 * percent;
+        let parts = Arc::new(Parts {
+            remote: Remote::new(ledger, peers, silence),
+            locator,
+            files: Arc::new(Files::new(store.clone(), share(40))),
+            turns: Turns::new(),
+            recent: Recent::new(store.clone(), share(35)),
+            scanner: Scanner::new(store, share(10)),
+            memos: Memos::new(share(10)),
+            emitters: Emitters::new(share(5)),
+        });
+        runs::serve(&parts, routes);
+        scan::serve(&parts, routes);
+        let follower = parts.clone();
+        tokio::spawn(net::supervisor::restarting("emitters", move || follower.clone().follow()));
+        Arc::new(Self(parts))
     }
 
     /// The accounts must be distinct. The span may reach the view's provisional blocks.
@@ -81,7 +167,7 @@ impl Reader {
         accounts: &[Address],
         want: Want,
     ) -> Result<Found, ReadError> {
-        todo!()
+        self.0.read(view.clone(), family, accounts, want, Class::LookUp).boxed().await
     }
 
     /// The same at a low priority, for a job. It is never [`ReadError::NotReady`].
@@ -92,11 +178,68 @@ impl Reader {
         accounts: &[Address],
         want: Want,
     ) -> Result<Found, ReadError> {
-        todo!()
+        store::in_background(self.0.read(view.clone(), family, accounts, want, Class::Background).boxed()).await
     }
+}
 
-    /// What contracts had emitted through `block`.
-    pub async fn emitted(&self, view: &View, decoder: DecoderVersion, block: Height) -> Result<Emitted, ReadError> {
-        todo!()
+impl Parts {
+    /// Each attempt takes every block from one source, by one view. If a run fails, the next attempt does without it.
+    async fn read(
+        self: &Arc<Self>,
+        mut view: View,
+        family: Family,
+        accounts: &[Address],
+        mut want: Want,
+        class: Class,
+    ) -> Result<Found, ReadError> {
+        if accounts.is_empty() || want.span.is_empty() {
+            return Ok(Found { slices: Vec::new(), want, contracts: view.contracts.clone() });
+        }
+        let (accounts, span) = (Arc::new(Accounts::new(accounts)), want.span);
+        let (mut patience, mut unreadable) = (Patience::new(family, span), Vec::new());
+        loop {
+            let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
+            let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;
+            if scan.as_ref().is_some_and(|scan| scan.may_wait()) {
+                match patience.wait_for_runs(&self.remote, &view).await {
+                    Waited::Came(newer) => {
+                        view = newer;
+                        continue;
+                    }
+                    Waited::StillComing => return Err(ReadError::NotReady(span)),
+                    Waited::NoneComing => {}
+                }
+            }
+            let scanned = async {
+                match scan {
+                    Some(scan) => self.finish_scan(scan, span, &patience).boxed().await,
+                    None => Ok(Vec::new()),
+                }
+            };
+            let (from_runs, from_recent, scanned) = futures::join!(
+                self.read_runs(&view, family, &accounts, &want, &unreadable, class),
+                self.read_recent(&view, family, &accounts, &small, class),
+                scanned
+            );
+            match from_runs {
+                Ok(mut slices) => {
+                    slices.extend(from_recent?.into_iter().chain(scanned?));
+                    slices.iter_mut().for_each(|(nth, _)| *nth = accounts.places[*nth as usize]);
+                    if let Detail::Legs { .. } = want.detail {
+                        want.span.end = slices.iter().map(|(_, slice)| slice.end()).fold(span.end, Height::min);
+                    }
+                    return Ok(Found { slices, want, contracts: view.contracts.clone() });
+                }
+                Err(failed) => unreadable.extend(failed),
+            }
+            patience::move_on(&self.remote, &mut view, span);
+        }
     }
+}
+
+/// The blocks of `span` that no run covers but the `unreadable`.
+pub(crate) fn holes(view: &State, family: Family, span: Span, unreadable: &[RunId]) -> Spans {
+    let runs = view.accounts.of(family);
+    let failed = unreadable.iter().filter_map(|id| runs.by_id.get(id)).flat_map(|run| run.cover_in(span));
+    Spans::union(runs.uncovered(span).chain(failed.map(|&it| overlap(it, span))).collect())
 }

@@ -1,0 +1,330 @@
+//! What a node knows of the emitters, so that a question costs a probe for each contract.
+
+use super::first_blocks::FirstBlocks;
+use super::{Emitter, Fact, Sign};
+use crate::read::patience::{self, Patience, Waited};
+use crate::read::recent::Piece;
+use crate::read::scan::{self, Facts, Target};
+use crate::read::turns::Class;
+use crate::read::{Parts, holes, unavailable};
+use crate::{Family, ReadError, Reader};
+use corvid::{Address, Height, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use itertools::Itertools;
+use ledger::locator::RunId;
+use ledger::{DecoderVersion, FileId, IndexGeneration, State, View};
+use locator::Spans;
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use store::{Cache, blocking};
+
+/// That of balances, and those of the active decoder, the next, and a few that questions name.
+const FAMILIES_KEPT: u64 = 6;
+
+/// A table grows while it is kept, so all weigh the same.
+const TABLE_WEIGHT: usize = 64 << 10;
+
+/// Runs that are read at once, and shards of each. A shard of a large run may list a million contracts.
+const RUNS_AT_ONCE: usize = 4;
+const SHARDS_AT_ONCE: usize = 4;
+
+/// So few facts are noted on the caller's thread.
+const FEW_FACTS: usize = 2048;
+
+/// The follower looks at the ledger at most this often, and leaves a run that failed alone for the other time.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Emitters {
+    settled: Cache<(Family, IndexGeneration), Arc<Known>>,
+    /// With the number of facts. The last segment's events tell one branch from another.
+    provisional: Cache<(Family, Span, FileId), (Arc<FirstBlocks>, usize)>,
+}
+
+impl Emitters {
+    pub fn new(cache_bytes: u64) -> Self {
+        Self {
+            settled: store::cache(2 * FAMILIES_KEPT * TABLE_WEIGHT as u64, |_, _| TABLE_WEIGHT),
+            provisional: store::cache(cache_bytes, |_, (_, facts)| size_of::<FirstBlocks>() + 3 * 16 * facts),
+        }
+    }
+
+    fn known(&self, view: &State, family: Family) -> Arc<Known> {
+        let new = || Ok::<_, Infallible>(Arc::default());
+        let Ok(known) = self.settled.get_or_insert_with(&(family, view.index_generation), new);
+        known
+    }
+}
+
+/// One family's facts of some settled blocks. They never change within a generation of the index.
+#[derive(Default)]
+struct Known {
+    firsts: FirstBlocks,
+    /// The blocks whose facts it has.
+    read: Mutex<Spans>,
+    /// Each is held by whoever reads from that kind of source, so that the others wait and then find the blocks read.
+    runs_turn: tokio::sync::Mutex<()>,
+    scan_turns: [Arc<tokio::sync::Mutex<()>>; 2],
+}
+
+impl Known {
+    fn unread(&self, blocks: &Spans) -> Spans {
+        blocks.without(&self.read.lock())
+    }
+
+    async fn add(self: &Arc<Self>, facts: Vec<Fact>) {
+        if facts.len() <= FEW_FACTS {
+            self.firsts.note(&facts);
+        } else {
+            let known = self.clone();
+            blocking(move || drop(known.firsts.note(&facts))).await;
+        }
+    }
+
+    fn mark_read(&self, blocks: impl IntoIterator<Item = Span>) {
+        let mut read = self.read.lock();
+        *read = Spans::union(std::mem::take(&mut read.0).into_iter().chain(blocks).collect());
+    }
+}
+
+/// What contracts had emitted by one block.
+#[derive(Clone)]
+pub struct Emitted {
+    balances: Tables,
+    undecoded: Tables,
+}
+
+#[derive(Clone)]
+struct Tables {
+    /// It may reach further than `settled_end`, and there be of another branch than the question's.
+    settled: Arc<Known>,
+    settled_end: Height,
+    provisional: Option<Arc<FirstBlocks>>,
+}
+
+impl Emitted {
+    /// Gives a contract's place with the first block of each sign but undecoded, and perhaps a later one too.
+    #[inline]
+    pub fn each(&self, contracts: &[Address], mut each: impl FnMut(usize, Sign, Height)) {
+        self.balances.each(contracts, |nth, fact| each(nth, fact.sign(), fact.block()));
+    }
+
+    /// Gives the place of each contract that has emitted an undecoded event, perhaps twice.
+    #[inline]
+    pub fn each_undecoded(&self, contracts: &[Address], mut each: impl FnMut(usize)) {
+        self.undecoded.each(contracts, |nth, _| each(nth));
+    }
+}
+
+impl Tables {
+    #[inline]
+    fn each(&self, contracts: &[Address], mut each: impl FnMut(usize, Fact)) {
+        let emitters = contracts.iter().map(Emitter::new).collect_vec();
+        self.settled.firsts.of(&emitters, |nth, fact| {
+            if fact.block() < self.settled_end {
+                each(nth, fact);
+            }
+        });
+        if let Some(provisional) = &self.provisional {
+            provisional.of(&emitters, each);
+        }
+    }
+}
+
+impl Reader {
+    /// What contracts had emitted through `block`.
+    pub async fn emitted(&self, view: &View, decoder: DecoderVersion, block: Height) -> Result<Emitted, ReadError> {
+        let tables = |family| self.0.tables(view, family, block + 1).boxed();
+        let (balances, undecoded) = futures::try_join!(tables(Family::Balances), tables(Family::Undecoded(decoder)))?;
+        Ok(Emitted { balances, undecoded })
+    }
+}
+
+impl Parts {
+    async fn tables(self: &Arc<Self>, view: &View, family: Family, end: Height) -> Result<Tables, ReadError> {
+        let (settled, settled_end) = (self.emitters.known(view, family), view.log.frontier.min(end));
+        let span = Span::new(0, settled_end);
+        if !settled.unread(&Spans(vec![span])).0.is_empty() {
+            self.learn(view.clone(), family, &settled, span).boxed().await?;
+        }
+        let provisional = self.provisional(view, family, Span::new(settled_end, end)).await?;
+        Ok(Tables { settled, settled_end, provisional })
+    }
+
+    async fn provisional(
+        self: &Arc<Self>,
+        view: &View,
+        family: Family,
+        span: Span,
+    ) -> Result<Option<Arc<FirstBlocks>>, ReadError> {
+        let Some(last) = view.log.segments_in(span).next_back() else { return Ok(None) };
+        let read = async {
+            let (branch, (small, large)) = (Arc::<Known>::default(), self.recent.split(view, &Spans(vec![span]))?);
+            self.learn_recent(view, family, &branch, &small).await?;
+            self.learn_by_scan(view, family, &branch, &large, Class::Large).await?;
+            let firsts = Arc::into_inner(branch).expect("its reads have ended").firsts;
+            let count = firsts.len();
+            Ok::<_, ReadError>((Arc::new(firsts), count))
+        };
+        Ok(Some(self.emitters.provisional.get_or_insert_async(&(family, span, last.events), read.boxed()).await?.0))
+    }
+
+    /// Reads the facts of `span`, which is settled.
+    async fn learn(
+        self: &Arc<Self>,
+        mut view: View,
+        family: Family,
+        known: &Arc<Known>,
+        span: Span,
+    ) -> Result<(), ReadError> {
+        let (mut patience, mut unreadable) = (Patience::new(family, span), Vec::new());
+        loop {
+            let (this, seen, table, skipped) = (self.clone(), view.clone(), known.clone(), unreadable.clone());
+            let from_runs = async move { Ok(this.learn_from_runs(&seen, family, &table, span, &skipped).await) };
+            let failed = patience.outliving(from_runs).await?;
+            if !failed.is_empty() {
+                unreadable.extend(failed);
+                patience::move_on(&self.remote, &mut view, span);
+                continue;
+            }
+            let (small, large) = self.recent.split(&view, &known.unread(&Spans(vec![span])))?;
+            self.learn_recent(&view, family, known, &small).await?;
+            if large.0.is_empty() {
+                return Ok(());
+            }
+            let is_long = self.scanner.is_long(&view, &scan::targets(&view, &large.0));
+            let turn = &known.scan_turns[usize::from(is_long)];
+            if is_long && turn.try_lock().is_ok() {
+                match patience.wait_for_runs(&self.remote, &view).await {
+                    Waited::Came(newer) => {
+                        view = newer;
+                        continue;
+                    }
+                    Waited::StillComing => return Err(ReadError::NotReady(span)),
+                    Waited::NoneComing => {}
+                }
+            }
+            let turn = patience.within(turn.clone().lock_owned()).await?;
+            let (this, known, class) = (self.clone(), known.clone(), Class::of_scan(is_long));
+            let scan =
+                async move { (this.learn_by_scan(&view, family, &known, &known.unread(&large), class).await, turn).0 };
+            return patience.outliving(scan).await;
+        }
+    }
+
+    /// Reads the runs that cover blocks of `span` which are not known. Gives those that failed.
+    async fn learn_from_runs(
+        &self,
+        view: &View,
+        family: Family,
+        known: &Arc<Known>,
+        span: Span,
+        unreadable: &[RunId],
+    ) -> Vec<RunId> {
+        let (runs, mut failed) = (&view.accounts.of(family).by_id, Vec::new());
+        loop {
+            let unread = known.unread(&Spans(vec![span])).without(&holes(view, family, span, unreadable));
+            if unread.0.is_empty() {
+                return failed;
+            }
+            // A few at a time, so that a question about early blocks is not behind the follower for long.
+            let _turn = known.runs_turn.lock().await;
+            let unread = known.unread(&unread);
+            let first_unread = |id: &RunId| unread.0.iter().find_map(|&it| runs[id].cover_in(it).first().copied());
+            let due = runs.keys().filter(|id| !failed.contains(*id)).filter_map(|id| Some((first_unread(id)?, *id)));
+            let reads = due.k_smallest(RUNS_AT_ONCE).map(|(_, id)| self.learn_run(view, family, known, id).boxed());
+            let results = future::join_all(reads.collect_vec()).await;
+            if results.is_empty() {
+                return failed;
+            }
+            failed.extend(results.into_iter().filter_map(Result::err));
+        }
+    }
+
+    async fn learn_run(&self, view: &View, family: Family, known: &Arc<Known>, id: RunId) -> Result<(), RunId> {
+        let run = &view.accounts.of(family).by_id[&id];
+        let cover = Spans(run.cover.clone());
+        // A merge that took in the tip's newest run is not read again for those few blocks.
+        let unread = known.unread(&cover);
+        if unread != cover
+            && let Ok((small, large)) = self.recent.split(view, &unread)
+            && large.0.is_empty()
+            && self.learn_recent(view, family, known, &small).await.is_ok()
+        {
+            return Ok(());
+        }
+        let read = async |shard: FileId| {
+            let file = view.files.get(shard).ok_or_else(|| unavailable("a shard is not listed"))?;
+            known.add(self.files.facts(file, &view.contracts).await?).await;
+            Ok::<_, ReadError>(())
+        };
+        let reads = run.shards.iter().map(|&shard| read(shard).boxed()).collect_vec();
+        stream::iter(reads).buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await.map_err(|error| {
+            tracing::debug!(%error, "a run's facts were not read, and are taken from the events");
+            id
+        })?;
+        known.mark_read(cover.0);
+        Ok(())
+    }
+
+    async fn learn_recent(
+        &self,
+        view: &View,
+        family: Family,
+        known: &Arc<Known>,
+        pieces: &[Piece<'_>],
+    ) -> Result<(), ReadError> {
+        let segments = self.recent.get(view, family, pieces).await?;
+        let facts = segments.iter().zip(pieces).flat_map(|(it, piece)| it.facts(family, piece.span));
+        known.add(facts.collect()).await;
+        known.mark_read(pieces.iter().map(|piece| piece.span));
+        Ok(())
+    }
+
+    /// What it has read stays known if it fails.
+    async fn learn_by_scan(
+        self: &Arc<Self>,
+        view: &View,
+        family: Family,
+        known: &Arc<Known>,
+        blocks: &Spans,
+        class: Class,
+    ) -> Result<(), ReadError> {
+        let scanning = self.scanning(view, family, Facts, class);
+        let mut replies = scanning.run(scan::targets(view, &blocks.0));
+        while let Some(reply) = replies.try_next().await? {
+            let (targets, facts): (Vec<Target>, Vec<_>) = reply.into_iter().unzip();
+            known.add(facts.concat()).await;
+            known.mark_read(targets.iter().map(|target| target.span));
+        }
+        Ok(())
+    }
+
+    /// On a node that takes questions, reads new runs and the tip's segments as soon as they are listed, so that no
+    /// question has to: after a start, as W moves, and before a new decoder takes over.
+    pub(crate) async fn follow(self: Arc<Self>) {
+        let (ledger, mut revision) = (&self.remote.ledger, Default::default());
+        loop {
+            let view = ledger.view_after(revision).await;
+            let takes_questions = view.nodes.get(self.remote.here()).is_some_and(|node| node.info.roles.query);
+            let has_failed = takes_questions && self.catch_up(&view).boxed().await.is_err();
+            revision = if has_failed { Default::default() } else { view.revision };
+            drop(view);
+            tokio::time::sleep(if has_failed { RETRY_INTERVAL } else { FOLLOW_INTERVAL }).await;
+        }
+    }
+
+    async fn catch_up(&self, view: &View) -> Result<(), ReadError> {
+        let settled = Span::new(0, view.log.frontier);
+        let mut failed = Vec::new();
+        for family in [Family::Balances].into_iter().chain(view.decoders.wanted().into_iter().map(Family::Undecoded)) {
+            failed.extend(self.learn_from_runs(view, family, &self.emitters.known(view, family), settled, &[]).await);
+        }
+        let (active, answerable) = (Family::Undecoded(view.decoders.active), Span::new(0, view.log.linked_end()));
+        for family in [Family::Balances, active] {
+            let (small, _) = self.recent.split(view, &holes(view, family, answerable, &[]))?;
+            self.recent.get(view, family, &small).await?;
+        }
+        if failed.is_empty() { Ok(()) } else { Err(unavailable("a run was not read")) }
+    }
+}

@@ -1,0 +1,93 @@
+//! The one rule for a question that would take a long scan.
+//!
+//! It waits for runs while they may be coming, and is refused after [`PATIENCE`]. None is coming if nobody builds the
+//! family, or if none came in all that time. Then the scan begins, outlives the question, and is remembered.
+
+use super::{ReadError, unavailable};
+use crate::Family;
+use corvid::Span;
+use ledger::{Segment, State, View};
+use std::sync::Arc;
+use std::time::Duration;
+use store::Remote;
+use tokio::time::{Instant, sleep, timeout_at};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How often a question that waits looks for new runs.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub enum Waited {
+    /// This view has more of them.
+    Came(View),
+    /// Some came, but the time is up.
+    StillComing,
+    NoneComing,
+}
+
+pub struct Patience {
+    family: Family,
+    span: Span,
+    deadline: Instant,
+    has_seen_runs_come: bool,
+}
+
+impl Patience {
+    pub fn new(family: Family, span: Span) -> Self {
+        Self { family, span, deadline: Instant::now() + PATIENCE, has_seen_runs_come: false }
+    }
+
+    pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View) -> Waited {
+        let uncovered = |view: &State| view.accounts.of(self.family).uncovered(self.span).map(Span::len).sum::<u64>();
+        let (before, mut newer) = (uncovered(view), view.clone());
+        while Instant::now() < self.deadline {
+            if !move_on(remote, &mut newer, self.span) || !is_built(&newer, self.family, self.span) {
+                return Waited::NoneComing;
+            }
+            if uncovered(&newer) < before {
+                self.has_seen_runs_come = true;
+                return Waited::Came(newer);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        if self.has_seen_runs_come { Waited::StillComing } else { Waited::NoneComing }
+    }
+
+    /// `work` is polled once even if the time is up.
+    pub async fn within<T>(&self, work: impl Future<Output = T>) -> Result<T, ReadError> {
+        timeout_at(self.deadline, tokio::task::unconstrained(work)).await.map_err(|_| ReadError::NotReady(self.span))
+    }
+
+    /// `work` goes on if the time is up, or the question is dropped.
+    pub async fn outliving<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, ReadError>> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        self.within(tokio::spawn(work)).await?.map_err(unavailable)?
+    }
+}
+
+fn is_built(view: &State, family: Family, span: Span) -> bool {
+    let is_wanted = match family {
+        Family::Balances => true,
+        Family::Undecoded(version) => {
+            let pins = |it: &ledger::Period| it.terms.decoder_version == version && span.end <= it.horizon() + 1;
+            view.decoders.wanted().contains(&version) || view.periods.iter().any(pins)
+        }
+    };
+    is_wanted && view.nodes.iter().any(|node| node.info.roles.worker && view.nodes.is_up(&node.info.name))
+}
+
+/// Takes this node's newest view, if that has the same blocks in `span`. The last one's hash vouches for those that link to it.
+pub fn move_on(remote: &Remote, view: &mut View, span: Span) -> bool {
+    let newer = remote.ledger.view();
+    let is_linked = |last: &Arc<Segment>| {
+        let end = last.span().end;
+        end <= newer.log.linked_end() && newer.log.hash_before(end) == Some(last.summary.last_hash)
+    };
+    let is_same = span.end <= view.log.frontier || view.log.segments_in(span).next_back().is_some_and(is_linked);
+    if is_same && newer.revision > view.revision {
+        *view = newer;
+    }
+    is_same
+}

@@ -1,0 +1,221 @@
+//! Scans for accounts' legs, and what is remembered of them.
+//!
+//! A scan takes all legs, whatever is wanted. So it serves the other parts of its question, and the same question at a
+//! later W, which then scans only the new blocks.
+
+use super::patience::Patience;
+use super::scan::{self, Legs, Target};
+use super::turns::Class;
+use super::{Accounts, Detail, Parts, ReadError, Slices, Visitor, Want};
+use crate::format::Slice;
+use crate::{Family, Leg, TokenRange, Total};
+use corvid::{Height, Span};
+use futures::TryStreamExt;
+use itertools::Itertools;
+use ledger::{Contracts, IndexGeneration, View};
+use locator::Spans;
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc};
+use store::Cache;
+use tokio::sync::Semaphore;
+
+/// A scan of no more pages, for no more accounts, is a look-up.
+const LOOK_UP_PAGES: u64 = 1024;
+const LOOK_UP_ACCOUNTS: usize = 64;
+
+/// Long scans that one node runs at once. Each keeps the whole cluster busy.
+const LONG_SCANS_AT_ONCE: usize = 2;
+
+/// Of one list of accounts. The one of the fewest blocks goes first, and its blocks become part of the next.
+const SCANS_KEPT: usize = 8;
+
+/// The locator narrows a scan, so what was found counts only within one generation.
+type Key = (Family, IndexGeneration, blake3::Hash);
+
+pub struct Memos {
+    /// Each with its weight.
+    cache: Cache<Key, (Arc<Memo>, usize)>,
+    /// The cache would refuse a heavier one, and a question that was told to come back would never be answered.
+    most_weight: usize,
+    long_scans: Arc<Semaphore>,
+}
+
+impl Memos {
+    pub fn new(cache_bytes: u64) -> Self {
+        // However small the cache is meant to be, it must hold a few.
+        let cache_bytes = cache_bytes.max(1 << 20);
+        Self {
+            cache: store::cache(cache_bytes, |_, &(_, weight)| weight),
+            most_weight: cache_bytes as usize / 5,
+            long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
+        }
+    }
+
+    fn remember(&self, key: Key, memo: &Arc<Memo>, scanned: Arc<Scanned>) {
+        let mut scans = memo.scans.lock();
+        scans.push(scanned);
+        scans.sort_by_cached_key(|it| std::cmp::Reverse(it.lasting.0.iter().map(|span| span.len()).sum::<u64>()));
+        scans.truncate(SCANS_KEPT);
+        let bytes: usize = scans.iter().map(|it| it.bytes).sum();
+        self.cache.insert(key, (memo.clone(), bytes.min(self.most_weight)));
+    }
+}
+
+/// What is known of one list of accounts.
+#[derive(Default)]
+struct Memo {
+    scans: Mutex<Vec<Arc<Scanned>>>,
+    /// Held during a short scan and during a long one, so that those who need the same wait for it.
+    turns: [Arc<tokio::sync::Mutex<()>>; 2],
+}
+
+impl Memo {
+    /// The scans that have some of `holes`, with the blocks to take from each, and the blocks that none has.
+    fn recall(&self, holes: &Spans) -> (Vec<(Arc<Scanned>, Spans)>, Spans) {
+        let (mut recalled, mut rest) = (Vec::new(), holes.clone());
+        for scanned in self.scans.lock().iter() {
+            let usable = rest.intersect(&scanned.lasting);
+            if !usable.0.is_empty() {
+                rest = rest.without(&usable);
+                recalled.push((scanned.clone(), usable));
+            }
+        }
+        (recalled, rest)
+    }
+}
+
+/// All legs of some blocks.
+struct Scanned {
+    blocks: Spans,
+    /// Those that were settled, and so are the same in any view.
+    lasting: Spans,
+    slices: Slices,
+    bytes: usize,
+}
+
+impl Scanned {
+    /// Slices that have no other legs within `span` than those of `usable`. Runs may cover the others by now.
+    fn slices_of(&self, usable: &Spans, span: Span) -> Result<Slices, ReadError> {
+        if self.blocks.within(span).eq(usable.within(span)) {
+            return Ok(self.slices.clone());
+        }
+        struct Kept<'a>(&'a Spans, Vec<Leg>);
+        impl Visitor for Kept<'_> {
+            fn leg(&mut self, leg: &Leg) {
+                self.1.extend(self.0.within(Span::single(leg.position.block)).next().map(|_| *leg));
+            }
+
+            fn total(&mut self, _: &Total) {
+                unreachable!("legs were asked for");
+            }
+        }
+        let want = Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None };
+        let mut slices = Vec::new();
+        for (nth, slice) in &self.slices {
+            let mut kept = Kept(usable, Vec::new());
+            slice.visit(&want, &Contracts::default(), &mut kept)?;
+            slices.extend((!kept.1.is_empty()).then(|| (*nth, Slice::of(&kept.1))));
+        }
+        Ok(slices)
+    }
+}
+
+/// The large holes of one read.
+pub struct Plan {
+    view: View,
+    key: Key,
+    memo: Arc<Memo>,
+    accounts: Arc<Accounts>,
+    /// What was remembered when it was planned, which may be forgotten since, and the other blocks.
+    recalled: Vec<(Arc<Scanned>, Spans)>,
+    rest: Spans,
+    /// The blocks of `rest` that may have a leg.
+    located: Spans,
+    class: Class,
+    is_long: bool,
+}
+
+impl Plan {
+    /// Whether the read had better wait for runs.
+    pub fn may_wait(&self) -> bool {
+        self.is_long && self.memo.turns[1].try_lock().is_ok()
+    }
+}
+
+impl Parts {
+    pub(super) async fn plan_scan(
+        &self,
+        view: &View,
+        family: Family,
+        accounts: &Arc<Accounts>,
+        holes: Spans,
+        class: Class,
+    ) -> Option<Plan> {
+        holes.0.first()?;
+        let mut digest = blake3::Hasher::new();
+        accounts.addresses.iter().for_each(|account| _ = digest.update(account.as_slice()));
+        let key = (family, view.index_generation, digest.finalize());
+        let Ok((memo, _)) = self.memos.cache.get_or_insert_with(&key, || Ok::<_, Infallible>(Default::default()));
+        let (recalled, rest) = memo.recall(&holes);
+        let located = match rest.0.first().zip(rest.0.last()) {
+            Some((first, last)) => {
+                let keys = accounts.addresses.iter().copied().map(segment::Key::Address).collect_vec();
+                rest.intersect(&Spans(self.locator.locate(view, &keys, Span::new(first.start, last.end)).await.spans))
+            }
+            None => Spans::default(),
+        };
+        let targets = scan::targets(view, &located.0);
+        let is_long = class != Class::Background && self.scanner.is_long(view, &targets);
+        let pages: u64 = targets.iter().map(|target| target.pages).sum();
+        let is_look_up = pages <= LOOK_UP_PAGES && accounts.addresses.len() <= LOOK_UP_ACCOUNTS && !is_long;
+        let class = class.max(if is_look_up { Class::LookUp } else { Class::of_scan(is_long) });
+        let (view, accounts) = (view.clone(), accounts.clone());
+        Some(Plan { view, key, memo, accounts, recalled, rest, located, class, is_long })
+    }
+
+    pub(super) async fn finish_scan(
+        self: &Arc<Self>,
+        plan: Plan,
+        span: Span,
+        patience: &Patience,
+    ) -> Result<Slices, ReadError> {
+        let turn = plan.memo.turns[usize::from(plan.class == Class::Background)].clone().lock_owned();
+        let found = if plan.located.0.is_empty() {
+            plan.recalled
+        } else if plan.is_long {
+            let turns =
+                patience.within(async { (turn.await, self.memos.long_scans.clone().acquire_owned().await) }).await?;
+            let this = self.clone();
+            patience.outliving(async move { (this.scan_rest(plan).await, turns).0 }).await?
+        } else {
+            let _turn = turn.await;
+            self.scan_rest(plan).await?
+        };
+        let is_few = found.iter().map(|(scanned, _)| scanned.bytes).sum::<usize>() < 64 << 10;
+        let cut = move || found.iter().map(|(scanned, usable)| scanned.slices_of(usable, span)).flatten_ok().collect();
+        if is_few { cut() } else { store::blocking(cut).await }
+    }
+
+    /// Gives scans that have all of the plan's holes, with the blocks to take from each.
+    async fn scan_rest(self: &Arc<Self>, plan: Plan) -> Result<Vec<(Arc<Scanned>, Spans)>, ReadError> {
+        let Plan { view, key, memo, accounts, mut recalled, rest, located, class, .. } = plan;
+        // The scan that this one waited for may have been the same.
+        let (more, blocks) = memo.recall(&rest);
+        recalled.extend(more);
+        if blocks.0.is_empty() {
+            return Ok(recalled);
+        }
+        let scanning = self.scanning(&view, key.0, Legs::of(&accounts.addresses), class);
+        let (mut replies, mut slices) = (scanning.run(scan::targets(&view, &located.intersect(&blocks).0)), Vec::new());
+        while let Some(reply) = replies.try_next().await? {
+            slices.extend(reply.into_iter().flat_map(|(_, slices)| slices));
+        }
+        let lasting = Spans(blocks.within(Span::new(0, view.log.frontier)).collect());
+        let bytes = size_of_val(&*slices) + slices.iter().map(|(_, slice)| slice.bytes()).sum::<usize>();
+        let scanned =
+            Arc::new(Scanned { bytes: bytes + 2 * size_of_val(&*blocks.0), blocks: blocks.clone(), lasting, slices });
+        self.memos.remember(key, &memo, scanned.clone());
+        recalled.push((scanned, blocks));
+        Ok(recalled)
+    }
+}
