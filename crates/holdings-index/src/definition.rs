@@ -1,7 +1,7 @@
 //! The sets of wallets that the index keeps a history for.
 
 use crate::HoldingsError;
-use corvid::{Address, Height};
+use corvid::{Address, Height, Span};
 use ledger::{Funds, FundsVersion, Ownership};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, sync::Arc};
@@ -30,6 +30,8 @@ pub enum Name {
         since: FundsVersion,
     },
     Wallet(Address),
+    /// Some of a fund's stakes. It has no stored sums, and is not passed between nodes.
+    Part(Box<Name>),
 }
 
 impl Name {
@@ -50,7 +52,7 @@ impl Name {
     pub fn since(&self) -> Option<FundsVersion> {
         match self {
             Name::Fund { since, .. } => Some(*since),
-            Name::Wallet(_) => None,
+            Name::Wallet(_) | Name::Part(_) => None,
         }
     }
 
@@ -65,6 +67,7 @@ impl fmt::Display for Name {
         match self {
             Name::Fund { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
+            Name::Part(whole) => whole.fmt(f),
         }
     }
 }
@@ -80,7 +83,6 @@ pub struct Definition {
 impl Definition {
     /// `None` if this registry does not have the fund's version yet.
     pub fn new(name: Name, funds: &Funds) -> Option<Self> {
-        let key_of = |hash: &[u8; 32]| Key::from_le_bytes(*hash.first_chunk().expect("16 of 32 bytes"));
         let (key, stakes) = match &name {
             Name::Fund { name, since } => {
                 let (_, rows) = funds.get(name, *since).filter(|(then, _)| then == since)?;
@@ -88,12 +90,32 @@ impl Definition {
                 let are_apart = rows.array_windows().all(|[a, b]| !runs_into(a, b)) && rows.iter().all(has_blocks);
                 (key_of(&funds.digest_of([name], *since).0), if are_apart { rows } else { united(&rows).into() })
             }
-            &Name::Wallet(wallet) => {
-                let key = key_of(blake3::hash(wallet.as_slice()).as_bytes());
-                (key, [Ownership { wallet, from_block: 0, to_block: None }].into())
-            }
+            &Name::Wallet(wallet) => return Some(Self::of_wallet(wallet)),
+            Name::Part(_) => return None,
         };
         Some(Self { name, key, stakes })
+    }
+
+    pub fn of_wallet(wallet: Address) -> Self {
+        let (key, stake) =
+            (key_of(blake3::hash(wallet.as_slice()).as_bytes()), Ownership { wallet, from_block: 0, to_block: None });
+        Self { name: Name::Wallet(wallet), key, stakes: [stake].into() }
+    }
+
+    /// The blocks at which its wallets join or leave, in no order.
+    pub fn edges(&self) -> impl Iterator<Item = Height> {
+        self.stakes
+            .iter()
+            .flat_map(|stake| [stake.from_block, end_of(stake)])
+            .filter(|edge| (1..Height::MAX).contains(edge))
+    }
+
+    /// Its stakes that begin or end in `span`. They give all that is brought and taken there.
+    pub fn carriers(&self, span: Span) -> Self {
+        let stakes = self.stakes.iter().filter(|stake| span.contains(stake.from_block) || span.contains(end_of(stake)));
+        let parts = [self.key, span.start.into(), span.end.into()].map(Key::to_le_bytes);
+        let key = key_of(blake3::hash(parts.as_flattened()).as_bytes());
+        Self { name: Name::Part(Box::new(self.name.clone())), key, stakes: stakes.copied().collect() }
     }
 
     /// Whether its stakes are the very rows that the registry has for its fund now, and so take no memory of their own.
@@ -115,6 +137,10 @@ impl Definition {
     pub fn has_zero_address(&self, first: Height, last: Height) -> bool {
         self.stakes_on(Address::ZERO).any(|stake| stake.from_block <= last && first < end_of(stake))
     }
+}
+
+fn key_of(hash: &[u8; 32]) -> Key {
+    Key::from_le_bytes(*hash.first_chunk().expect("16 of 32 bytes"))
 }
 
 fn stakes_on(sorted: &[Ownership], wallet: Address) -> impl Iterator<Item = &Ownership> {

@@ -15,6 +15,7 @@ pub mod gather;
 pub mod order;
 pub mod posting;
 pub mod section;
+mod shared;
 pub mod sums;
 
 pub use accounts::{Amount, NotAnAmount};

@@ -43,14 +43,32 @@ pub struct Focus {
     pub until: Height,
     /// Only those of these tokens, which are in rising order.
     pub only: Option<Vec<Address>>,
-    /// Only the counts of events.
-    pub only_counts: bool,
+    pub kinds: Kinds,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Kinds {
+    /// Under [`Detail::Net`], all that has taken effect within the span.
+    pub transfers: bool,
+    /// What wallets bring and take.
+    pub carried: bool,
+    /// Those of events that name the wallets.
+    pub counts: bool,
+}
+
+impl Kinds {
+    const NONE: Self = Self { transfers: false, carried: false, counts: false };
+    pub const ALL: Self = Self { transfers: true, carried: true, counts: true };
+    pub const AMOUNTS: Self = Self { counts: false, ..Self::ALL };
+    pub const TRANSFERS: Self = Self { transfers: true, ..Self::NONE };
+    pub const CARRIED: Self = Self { carried: true, ..Self::NONE };
+    pub const COUNTS: Self = Self { counts: true, ..Self::NONE };
 }
 
 impl Focus {
     pub const ALL: Self = Self::until(Height::MAX);
 
     pub const fn until(until: Height) -> Self {
-        Self { until, only: None, only_counts: false }
+        Self { until, only: None, kinds: Kinds::ALL }
     }
 }

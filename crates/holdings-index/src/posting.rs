@@ -7,7 +7,6 @@
 use crate::Amount;
 use corvid::{Height, U256, token::Form};
 use ledger::TokenRule;
-use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
@@ -41,26 +40,6 @@ impl Kind {
     /// Whether it only counts events, and has no part in a balance.
     pub fn is_count(self) -> bool {
         self >= Kind::Undecoded
-    }
-}
-
-/// Which postings are wanted. Only the counts of undecoded events depend on the decoder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Share {
-    All,
-    /// Every kind but [`Kind::Undecoded`].
-    Balances,
-    /// That kind alone.
-    Counts,
-}
-
-impl Share {
-    /// What both have, if anything.
-    pub fn within(self, other: Share) -> Option<Share> {
-        match (self, other) {
-            (Share::All, share) | (share, Share::All) => Some(share),
-            _ => (self == other).then_some(self),
-        }
     }
 }
 

@@ -1,18 +1,29 @@
-//! Pages of a fund's balances, wallet by wallet. Each wallet is looked up as any address is.
+//! Pages of a fund's balances, wallet by wallet.
 
+use crate::legs::merging;
+use crate::totals::{self, Page, Wanted};
 use crate::{
     AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage,
     Warnings,
 };
-use corvid::{Address, Asset};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use accounts::TokenRange;
+use corvid::{Address, Asset, Span};
+use futures::{StreamExt, TryStreamExt, stream};
+use holdings_index::definition::Definition;
+use holdings_index::order::{Detail, Kinds};
 use itertools::Itertools;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A page is cut short after this many, to bound its time.
-const MAX_PAGE_WALLETS: usize = 128;
-const WALLETS_AT_ONCE: usize = 8;
+const MAX_PAGE_WALLETS: usize = 4096;
+
+/// A page reads so many wallets together at first. Then it goes by their rows, up to the most.
+const FIRST_WALLETS: usize = 8;
+const MOST_WALLETS: usize = 512;
+
+/// Some rows, and the wallet and asset at which their last wallet's others start.
+type Found = (Vec<WalletHolding>, Option<(Address, Asset)>);
 
 impl Holdings {
     /// Up to `limit` balances of the wallets that a fund owns at the bound, from [`Cursor::first_by_wallet`] or from a
@@ -27,23 +38,26 @@ impl Holdings {
         let unknown = || HoldingsError::UnknownFund { name: fund.clone(), version: as_of.funds };
         let (_, stakes) = as_of.view.funds.get(fund, as_of.funds).ok_or_else(unknown)?;
         let owned = stakes.iter().filter(|stake| stake.covers(as_of.block)).map(|stake| stake.wallet);
-        let owned = owned.sorted_unstable().dedup().collect_vec();
-        let mut wallets = owned.iter().copied().filter(|wallet| *wallet >= from.0);
-        let starts =
-            wallets.by_ref().take(MAX_PAGE_WALLETS).map(|it| if it == from.0 { from } else { (it, Asset::default()) });
-        let look_ups = starts.map(|start| self.of_wallet(as_of, start, cursor.only, limit).boxed()).collect_vec();
-
+        let owned = owned.dedup().collect_vec();
         let rows = async {
-            let (mut found, mut rows) = (stream::iter(look_ups).buffered(WALLETS_AT_ONCE), Vec::new());
-            while let Some((more, next)) = found.try_next().await? {
+            let (wallets, mut rows, mut done) = (&owned[owned.partition_point(|&it| it < from.0)..], Vec::new(), 0);
+            while done < wallets.len().min(MAX_PAGE_WALLETS) {
+                let (count, (more, next)) = if wallets[done] == from.0 && from.1 != Asset::default() {
+                    (1, self.of_wallet(as_of, from, cursor.only, limit).await?)
+                } else {
+                    let needed = (limit + 1 - rows.len()) * done / rows.len().max(1);
+                    let count = needed.clamp(FIRST_WALLETS, MOST_WALLETS).min(wallets.len() - done);
+                    (count, self.of_wallets(as_of, &wallets[done..done + count], cursor.only, limit).await?)
+                };
                 rows.extend(more);
+                done += count;
                 let next = rows.get(limit).map(|row| place_of(row, &rows[limit - 1])).or(next);
                 if next.is_some() {
                     rows.truncate(limit);
                     return Ok((rows, next));
                 }
             }
-            Ok((rows, wallets.next().map(|wallet| (wallet, Asset::default()))))
+            Ok((rows, wallets.get(done).map(|&wallet| (wallet, Asset::default()))))
         };
         let fund = Subject::Fund(fund.clone());
         let ((holdings, next), (mut warnings, of_fund)) =
@@ -93,11 +107,40 @@ impl Holdings {
         wallets: &[Address],
         token: Address,
     ) -> Result<bool, HoldingsError> {
-        // The nearest wallets were looked up for the last page, and are remembered.
-        let look_ups =
-            wallets.iter().rev().map(|&it| self.of_wallet(as_of, (it, token.into()), Some(token.into()), 1).boxed());
-        let found = stream::iter(look_ups.collect_vec()).buffered(WALLETS_AT_ONCE);
-        found.try_any(|(rows, _)| std::future::ready(!rows.is_empty())).await
+        for some in wallets.rchunks(MOST_WALLETS) {
+            if !self.of_wallets(as_of, some, Some(token.into()), 1).await?.0.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Some wallets' balances. They end with the wallet that brings them over `limit`.
+    async fn of_wallets(
+        &self,
+        as_of: &AsOf,
+        wallets: &[Address],
+        only: Option<Asset>,
+        limit: usize,
+    ) -> Result<Found, HoldingsError> {
+        let (block, wanted) = (as_of.block, Wanted { only, limit, ..Wanted::ALL });
+        let definitions = wallets.iter().map(|&wallet| Arc::new(Definition::of_wallet(wallet))).collect();
+        let mut order = as_of
+            .order(definitions, TokenRange::ALL, Span::new(0, block + 1), Detail::Net)
+            .narrowed_to(wanted.tokens());
+        order.focus.kinds = Kinds::AMOUNTS;
+        let (all, tokens) = futures::try_join!(self.gatherer.excerpts(&order), self.tokens(as_of))?;
+        let mut rows = Vec::new();
+        for (definition, excerpts) in order.definitions.into_iter().zip(all) {
+            let (wallet, tokens) = (definition.stakes[0].wallet, tokens.clone());
+            let page = merging(excerpts, move |it| totals::balances((&tokens, &definition), it, block, wanted));
+            let Page { rows: own, next, .. } = page.await?;
+            rows.extend(own.into_iter().map(|holding| WalletHolding { wallet, holding }));
+            if next.is_some() || rows.len() > limit {
+                return Ok((rows, next.map(|asset| (wallet, asset))));
+            }
+        }
+        Ok((rows, None))
     }
 
     /// Up to `limit` of a wallet's balances from a token on, and where the others start.
@@ -107,7 +150,7 @@ impl Holdings {
         (wallet, from): (Address, Asset),
         only: Option<Asset>,
         limit: usize,
-    ) -> Result<(Vec<WalletHolding>, Option<(Address, Asset)>), HoldingsError> {
+    ) -> Result<Found, HoldingsError> {
         let subject = Subject::Wallet(wallet);
         let (holdings, next) = match only {
             Some(token) => (self.holding(as_of, &subject, token).await?.holdings, None),

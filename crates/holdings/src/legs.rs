@@ -3,49 +3,49 @@
 use crate::HoldingsError;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
-use accounts::token_range::TokenRange;
-use corvid::{Asset, Height, Span};
+use accounts::{Family, TokenRange};
+use corvid::{Address, Asset, Height, Span};
 use holdings_index::cpu::compute;
-use holdings_index::plan::Detail;
+use holdings_index::gather::{Order, Pace};
+use holdings_index::order::{Detail, Kinds};
 use holdings_index::posting::Posting;
 use holdings_index::section::Excerpt;
-use ledger::State;
-use locator::overlap;
 
-/// About the most postings in a window, wanted or not.
+/// About the most postings in a window, wanted or not, and what each takes.
 const WINDOW_POSTINGS: u64 = 1 << 17;
+const POSTING_BYTES: u64 = 16;
 
-/// How many blocks ahead the first look goes, for a subject that holds very many tokens. Each goes further.
-const FIRST_HORIZON: u64 = 1 << 10;
-const HORIZON_GROWTH: u64 = 8;
+/// A window is this many times the last, which fell short.
+const GROWTH: u64 = 4;
+
+/// If less than one in so many postings is wanted, a survey looks so many times as far ahead as the walk has come.
+const SPARSE: u64 = 16;
+
+/// A survey that finds more tokens does not narrow the windows to them.
+const MOST_SOUGHT: usize = 4096;
 
 pub struct Legs<'a> {
     asked: &'a Asked,
     tokens: &'a Tokens,
-    shard: TokenRange,
-    horizon: u64,
-    survey: Survey,
+    /// Of all the blocks to walk.
+    order: Order,
+    pace: Pace,
+    /// How many postings were wanted of the last window, and about how many it had.
+    last: Option<(usize, u64)>,
+    /// The block below which only some tokens have wanted postings, and those if they are few.
+    surveyed: (Height, Option<Vec<Address>>),
     /// The end of the blocks walked so far.
     pub end: Height,
 }
 
-/// How the blocks before `end` are cut into windows.
-///
-/// Widths are in the chain's events. A fund's share of those changes far less over history than its rate per block does.
-#[derive(Clone, Copy, Default)]
-struct Survey {
-    end: Height,
-    /// Of the next window. Each is twice as wide as the last, which fell short.
-    width: u64,
-    most_width: u64,
-}
-
 impl<'a> Legs<'a> {
-    /// Given `only`, the windows may lack other tokens.
-    pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Asset>) -> Self {
-        let shard = only.map_or(TokenRange::ALL, |only| asked.shard_of(&only.token));
-        let horizon = if shard == TokenRange::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
-        Self { asked, tokens, shard, horizon, survey: Survey::default(), end: start }
+    /// The windows may lack the postings of other kinds, and of other tokens than `only`.
+    pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, (only, kinds): (Option<Asset>, Kinds)) -> Self {
+        let shard = TokenRange { has_items: kinds != Kinds::COUNTS, ..TokenRange::ALL };
+        let mut order = asked.order(shard, Span::new(start, asked.as_of.block + 1), Detail::Legs);
+        order.focus.kinds = kinds;
+        let order = order.narrowed_to(only.map(|only| vec![only.token]));
+        Self { asked, tokens, order, pace: Pace { legs: 0, blocks: 0 }, last: None, surveyed: (0, None), end: start }
     }
 
     /// The excerpts of the next window, which is cut to have about `count` wanted postings. `None` once the bound is passed.
@@ -54,48 +54,48 @@ impl<'a> Legs<'a> {
         count: usize,
         is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
     ) -> Result<Option<Vec<Excerpt>>, HoldingsError> {
-        if self.end > self.asked.as_of.block {
+        if self.end >= self.order.span.end {
             return Ok(None);
         }
-        if self.end >= self.survey.end {
-            self.look_ahead(count, is_wanted).await?;
+        let is_sparse = |(wanted, had): (usize, u64)| wanted.saturating_sub(count) as u64 * SPARSE < had;
+        if self.end >= self.surveyed.0 && self.last.is_some_and(is_sparse) {
+            self.survey(is_wanted).await?;
+            return Ok(Some(Vec::new()));
         }
-        let Survey { end, width, most_width } = self.survey;
-        let window =
-            Span::new(self.end, end_after(&self.asked.as_of.view, Span::new(self.end, end), width.min(most_width)));
-        (self.end, self.survey.width) = (window.end, width.saturating_mul(2));
-        self.asked.gather(self.shard, window, Detail::Legs).await.map(Some)
+        let (end, sought) =
+            if self.end < self.surveyed.0 { self.surveyed.clone() } else { (self.order.span.end, None) };
+        let order = Order { span: Span::new(self.end, end), ..self.order.clone() }.narrowed_to(sought);
+        self.pace.legs = (self.pace.legs * GROWTH).max(count as u64 / 4 * 5 + 8).min(WINDOW_POSTINGS);
+        let (window, excerpts) = self.asked.service.gatherer.first_legs(&order, self.pace).await?;
+        let had = excerpts.iter().map(|it| it.section.len() as u64).sum::<u64>() / POSTING_BYTES;
+        self.pace.blocks = if had * GROWTH < WINDOW_POSTINGS { window.len() * GROWTH } else { window.len() / 2 };
+        (self.end, self.last) = (window.end, Some((count, had.max(self.pace.legs))));
+        Ok(Some(excerpts))
     }
 
-    /// Sums keep their first block and their count. So a quiet start is crossed in one step, and the mean rate is known.
-    async fn look_ahead(
+    /// Sums show which tokens have wanted postings ahead, and a block before which there is none.
+    async fn survey(
         &mut self,
-        count: usize,
         is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
     ) -> Result<(), HoldingsError> {
-        let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
-        self.horizon = self.horizon.saturating_mul(HORIZON_GROWTH);
-        let (ahead, tokens) = (self.asked.gather(self.shard, rest, Detail::SUMS).await?, self.tokens.clone());
+        let all = self.order.span;
+        let span = Span::new(self.end, all.end.min(self.end + (self.end - all.start) * SPARSE));
+        let detail = if self.order.focus.kinds == Kinds::COUNTS { Detail::Net } else { Detail::Sums };
+        let (order, tokens) = (Order { span, detail, ..self.order.clone() }, self.tokens.clone());
+        let ahead = self.asked.service.gatherer.of_family(&order, Family::Balances).await?.remove(0);
         let survey = merging(ahead, move |ahead| {
-            let (mut first, mut wanted, mut all) = (rest.end, 0u64, 0u64);
+            let (mut first, mut sought) = (span.end, Vec::new());
             let merged = tokens.merge(ahead, |asset, _, postings| {
-                for posting in postings {
-                    all += posting.count.unsigned_abs();
-                    if is_wanted(asset, posting) {
-                        (first, wanted) = (first.min(posting.source), wanted + posting.count.unsigned_abs());
-                    }
-                }
+                let Some(own) = postings.iter().filter(|it| is_wanted(asset, it)).map(|it| it.source).min() else {
+                    return;
+                };
+                first = first.min(own);
+                sought.extend((sought.last() != Some(&asset.token)).then_some(asset.token));
             });
-            merged.map(|()| (first, wanted, all))
+            merged.map(|()| (first, sought))
         });
-        let (first, wanted, all) = survey.await?;
-        let (view, rest) = (&self.asked.as_of.view, Span::new(first, rest.end));
-        let events: u64 = weighed(view, rest).map(|(_, events)| events).sum();
-        let events_for = |count: u64, of: u64| events.saturating_mul(count).div_ceil(of.max(1));
-        let (width, most_width) = (events_for(count as u64 / 4 * 5 + 4, wanted), events_for(WINDOW_POSTINGS, all));
-        // Where few of the postings are wanted, another look may cross many windows.
-        let end = if width > most_width { end_after(view, rest, most_width) } else { rest.end };
-        (self.end, self.survey) = (first, Survey { end, width, most_width });
+        let (first, sought) = survey.await?;
+        (self.end, self.surveyed) = (first, (span.end, (sought.len() <= MOST_SOUGHT).then_some(sought)));
         Ok(())
     }
 }
@@ -106,23 +106,4 @@ pub async fn merging<T: Send + 'static>(
     work: impl FnOnce(&[Excerpt]) -> T + Send + 'static,
 ) -> T {
     compute(excerpts.iter().map(|it| it.section.len()).sum(), TokenRange::ALL, move || work(&excerpts)).await
-}
-
-/// Each segment's blocks in `span`, with about their events. None has less than one.
-fn weighed(view: &State, span: Span) -> impl Iterator<Item = (Span, u64)> {
-    view.log.segments_in(span).map(move |segment| {
-        let part = overlap(segment.span(), span);
-        (part, 1 + segment.summary.stored_events * part.len() / segment.span().len())
-    })
-}
-
-/// The end of the first blocks of `span` that have about so many events. There is at least one, if `span` has any.
-fn end_after(view: &State, span: Span, mut events: u64) -> Height {
-    for (part, theirs) in weighed(view, span) {
-        if events <= theirs {
-            return part.end.min(part.start + (part.len() * events).div_ceil(theirs).max(1));
-        }
-        events -= theirs;
-    }
-    span.end
 }

@@ -1,18 +1,16 @@
 //! Balances, statements and reconciliation from the holdings index. `docs/holdings.md` is the user's guide.
 //!
-//! `openings` and `emitters` remember what was summed, on the nodes that `keepers` names, and `tokens` applies the rules.
+//! The crate `holdings-index` gives a subject's postings, and `tokens` applies the rules to them.
 
 mod answer;
 mod assess;
 mod books;
 mod by_wallet;
-mod crowded;
 mod cursor;
-mod keepers;
+mod greeting;
 mod legs;
 mod long_work;
 mod movements;
-mod openings;
 mod parts;
 mod pick;
 mod question;
@@ -21,6 +19,7 @@ mod restatement;
 mod service;
 mod sharing;
 mod sheet;
+mod sheets;
 mod statement_pages;
 mod summary;
 mod times;
@@ -35,8 +34,8 @@ pub use books::{BookBalance, BookEntry, Books, FundBooks, unbounded};
 pub use corvid::{Asset, TokenId};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
-pub use holdings_index::gather::Limits;
-pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject, is_being_imported};
+pub use holdings_index::gather::{Limits, is_being_summed};
+pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject};
 pub use long_work::{LONG_WORK_ROWS, long_work};
 pub use movements::MOVEMENT_BYTES;
 pub use parts::{MOST_PARTS_AHEAD, Parts};

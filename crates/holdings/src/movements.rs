@@ -11,11 +11,13 @@ use crate::pick::Picking;
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
+use accounts::TokenRange;
 use admission::{Account, Halt, Meter};
 use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use holdings_index::definition::Definition;
+use holdings_index::order::{Detail, Kinds};
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::Excerpt;
 use itertools::Itertools;
@@ -34,59 +36,87 @@ const OUTLINED_BYTES: usize = 320;
 /// to this many rows. Otherwise a block's time would grow with the square of its rows.
 const LONG_PAGE_ROWS: usize = 1 << 18;
 
+/// The blocks at which wallets join or leave are outlined so many at first, and twice as many each time after.
+const FIRST_EDGES: usize = 2;
+
+/// The shards whose opening balances are read at once.
+const OPENINGS_AT_ONCE: usize = 8;
+
 /// What the index says of the blocks that a page may reach.
 struct Outline {
     tokens: Tokens,
     /// The page's first block, and the end of those outlined so far.
     span: Span,
     only: Option<Asset>,
-    /// At the start of `span`, of the assets that have a row.
-    balances: HashMap<Asset, Amount>,
-    /// The amounts of each block's transfers, or their items' IDs.
-    transfers: BTreeMap<Height, Vec<U256>>,
-    /// Balances brought and taken by wallets, at blocks that may lie beyond `span`.
+    /// At least those that have a transfer.
+    assets: HashSet<Asset>,
+    /// Each block's transfers: the amount or the item's ID, and the token.
+    transfers: BTreeMap<Height, Vec<(U256, Address)>>,
+    /// Balances brought and taken by wallets.
     carried: BTreeMap<(Height, Kind, Asset), Amount>,
     /// `None` if its maker does the charging.
     meter: Option<Meter>,
 }
 
 impl Outline {
-    /// Takes in excerpts, and goes on to `end`. Those from before the page come last, and only they may be sums.
-    fn add(mut self, excerpts: &[Excerpt], end: Height) -> Result<Self, HoldingsError> {
+    /// Takes in the postings that `is_new` picks of those that are wanted.
+    fn add(mut self, excerpts: &[Excerpt], is_new: impl Fn(&Posting) -> bool) -> Result<Self, HoldingsError> {
         let (mut rows, mut charged) = (self.transfer_count() + self.carried.len(), Ok(()));
-        let Self { tokens, span, only, balances, transfers, carried, meter } = &mut self;
+        let Self { tokens, only, assets, transfers, carried, meter, .. } = &mut self;
         tokens.merge(excerpts, |asset, rule, postings| {
-            rows += postings.iter().filter(|it| it.effective >= span.start && is_wanted(*only, asset, it)).count();
+            let new = || postings.iter().filter(|it| is_wanted(*only, asset, it) && is_new(it));
+            rows += new().count();
             charged = charge(meter.as_ref(), rows * OUTLINED_BYTES);
-            if charged.is_err() {
-                return;
-            }
-            let (mut opening, mut has_row) = (Amount::ZERO, false);
-            for posting in postings.iter().filter(|posting| is_wanted(*only, asset, posting)) {
-                has_row |= posting.effective >= span.start;
-                match posting.kind {
-                    _ if posting.effective < span.start => opening += posting.change_under(rule),
-                    kind if kind.is_transfer() => {
-                        let sought = asset.token_id.map_or_else(|| posting.amount.as_word(), |id| id.0);
-                        transfers.entry(posting.source).or_default().push(sought)
-                    }
-                    kind => *carried.entry((posting.effective, kind, asset)).or_default() += posting.size_under(rule),
+            for posting in new().take_while(|_| charged.is_ok()) {
+                if posting.kind.is_transfer() {
+                    let sought = asset.token_id.map_or_else(|| posting.amount.as_word(), |id| id.0);
+                    transfers.entry(posting.source).or_default().push((sought, asset.token));
+                    assets.insert(asset);
+                } else {
+                    *carried.entry((posting.effective, posting.kind, asset)).or_default() += posting.size_under(rule);
                 }
             }
-            let balance = if has_row { Some(balances.entry(asset).or_default()) } else { balances.get_mut(&asset) };
-            balance.into_iter().for_each(|balance| *balance += opening);
         })?;
-        self.span.end = end;
         charged.map(|()| self)
     }
 
     /// What [`Picking`] needs to find its transfers.
     fn wanted(&self) -> impl Iterator<Item = (Height, U256)> {
-        self.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&amount| (block, amount)))
+        self.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&(amount, _)| (block, amount)))
     }
 
     fn carried_rows(&self) -> impl Iterator<Item = (&(Height, Kind, Asset), &Amount)> {
-        self.carried.iter().filter(|((block, ..), amount)| self.span.contains(*block) && !amount.is_zero())
+        self.carried.iter().filter(|(_, amount)| !amount.is_zero())
+    }
+
+    /// The balances at its start, of at least the assets of its first `count` rows.
+    async fn opening(&self, asked: &Asked, count: usize) -> Result<HashMap<Asset, Amount>, HoldingsError> {
+        let Some(before) = self.span.start.checked_sub(1).map(|block| asked.at(block)) else {
+            return Ok(HashMap::default());
+        };
+        let carried = || self.carried_rows().take(count).map(|(&(.., asset), _)| asset);
+        let moved = self.transfers.values().flatten().map(|it| it.1).chain(carried().map(|asset| asset.token));
+        let assets = Arc::new(HashSet::from_iter(self.assets.iter().copied().chain(carried())));
+        let with_items = HashSet::from_iter(assets.iter().filter(|it| it.token_id.is_some()).map(|it| it.token));
+        let of_shard = |(shard, some): (TokenRange, Vec<Address>)| {
+            let shard = TokenRange { has_items: some.iter().any(|token| with_items.contains(token)), ..shard };
+            let mut order = before.below(shard, self.span.start).narrowed_to(Some(some));
+            order.focus.kinds = Kinds::TRANSFERS;
+            let (tokens, assets, last, excerpts) =
+                (self.tokens.clone(), assets.clone(), before.as_of.block, before.gather(order));
+            let add_up = move |excerpts: &[Excerpt]| {
+                let mut balances = Vec::new();
+                tokens.merge(excerpts, |asset, rule, postings| {
+                    let changes = postings.iter().filter(|it| it.effective <= last).map(|it| it.change_under(rule));
+                    balances.extend(assets.contains(&asset).then(|| (asset, changes.fold(Amount::ZERO, |a, b| a + b))));
+                })?;
+                Ok::<_, HoldingsError>(balances)
+            };
+            async move { merging(excerpts.await?, add_up).await }.boxed()
+        };
+        let reads =
+            before.shards_of(&moved.sorted_unstable().dedup().collect_vec()).into_iter().map(of_shard).collect_vec();
+        Ok(HashMap::from_iter(stream::iter(reads).buffer_unordered(OPENINGS_AT_ONCE).try_concat().await?))
     }
 
     /// The block of each row that is no transfer.
@@ -105,7 +135,7 @@ impl Outline {
     fn into_rows(
         self,
         definition: &Definition,
-        found: Vec<WholeTransfer>,
+        (found, mut balances): (Vec<WholeTransfer>, HashMap<Asset, Amount>),
         times: &Times,
         count: usize,
     ) -> Result<Vec<Movement>, HoldingsError> {
@@ -127,7 +157,6 @@ impl Outline {
         let last = rows.last().filter(|row| row.tx_index.is_some()).map(|row| (row.block, row.tx_index));
         rows.extend(all.take_while(|row| Some((row.block, row.tx_index)) == last));
         carriers::name(&mut rows, definition);
-        let mut balances = self.balances;
         for row in &mut rows {
             let balance = balances.entry(row.asset()).or_default();
             *balance += match row.kind {
@@ -150,7 +179,7 @@ impl Outline {
     /// may read, or a first block that fills any page. Until then, it says how many transfers are lacking.
     fn cut_or_count_lacking(&mut self, view: &State, limit: usize) -> Option<usize> {
         let (mut lacking, mut segments, mut segment_end) = (limit + 1, 0, 0);
-        let is_enough = |&(&block, amounts): &(&Height, &Vec<U256>)| {
+        let is_enough = |&(&block, amounts): &(&Height, &Vec<_>)| {
             if block >= segment_end {
                 segments += 1;
                 segment_end = view.log.segment_at(block).map_or(block, |segment| segment.span().end);
@@ -162,9 +191,13 @@ impl Outline {
         let Some((&last, _)) = crowded.or_else(|| self.transfers.range(self.span.start + 1..).find(is_enough)) else {
             return Some(lacking);
         };
-        self.span.end = last + 1;
-        self.transfers.split_off(&self.span.end);
+        self.end_at(last + 1);
         None
+    }
+
+    fn end_at(&mut self, end: Height) {
+        self.span.end = end;
+        self.transfers.split_off(&end);
     }
 }
 
@@ -263,12 +296,13 @@ impl Holdings {
 
     async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
         let picking = Picking { store: &*self.store, view: &asked.as_of.view };
-        let ((found, mut times), of_carried) = futures::try_join!(
-            picking.run(&self.gatherer.remote, &outline.tokens, outline.wanted().collect()),
+        let ((found, mut times), of_carried, opening) = futures::try_join!(
+            picking.run(&self.remote, &outline.tokens, outline.wanted().collect()),
             times::of(&*self.store, picking.view, outline.carried_blocks().take(count).collect()),
+            outline.opening(asked, count).boxed(),
         )?;
         times.extend(of_carried);
-        outline.into_rows(&asked.definition, found, &times, count)
+        outline.into_rows(&asked.definition, (found, opening), &times, count)
     }
 }
 
@@ -280,36 +314,52 @@ async fn outline(
     limit: usize,
     meter: Option<Meter>,
 ) -> Result<Outline, HoldingsError> {
-    let (start, meter) = (cursor.from_block, &meter);
-    let period = || Span::new(start, asked.definition.exact_end(start).min(asked.as_of.block + 1));
-    asked
-        .or_narrowed(period, |asked| async move { outline_of(&asked, tokens, cursor, limit, meter.clone()).await })
-        .await
+    let (start, only, (assets, transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
+    let mut outline =
+        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, assets, transfers, carried, meter };
+    let (mut legs, mut lacking) = (Legs::new(asked, tokens, start, (only, Kinds::TRANSFERS)), Some(limit + 1));
+    let is_wanted = move |asset, it: &Posting| it.kind.is_transfer() && is_wanted(only, asset, it);
+    while let Some(count) = lacking
+        && let Some(excerpts) = legs.next(count, is_wanted).await?
+    {
+        outline = merging(excerpts, move |excerpts| outline.add(excerpts, |it| it.kind.is_transfer())).await?;
+        outline.span.end = legs.end;
+        lacking = outline.cut_or_count_lacking(&asked.as_of.view, limit);
+    }
+    with_carried(asked, outline, limit).boxed().await
 }
 
-async fn outline_of(
-    asked: &Asked,
-    tokens: &Tokens,
-    cursor: &Cursor,
-    limit: usize,
-    meter: Option<Meter>,
-) -> Result<Outline, HoldingsError> {
-    let (start, only, (balances, transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
-    let mut outline =
-        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, balances, transfers, carried, meter };
-    let shards = only.map_or_else(|| asked.shards.clone(), |only| vec![asked.shard_of(&only.token)]);
-    let before = Asked { shards, ..asked.clone() };
-    let before = before.by_shard(move |asked, shard| async move { asked.below(shard, start).await }).try_concat();
-    let (mut legs, is_wanted) = (Legs::new(asked, tokens, start, only), move |of, it: &_| is_wanted(only, of, it));
-    let (before, mut window) = futures::try_join!(before, legs.next(limit, is_wanted))?;
-    while let Some(excerpts) = window {
-        let end = legs.end;
-        outline = merging(excerpts, move |excerpts| outline.add(excerpts, end)).await?;
-        let Some(lacking) = outline.cut_or_count_lacking(&asked.as_of.view, limit) else { break };
-        window = legs.next(lacking, is_wanted).await?;
+/// Adds what wallets bring and take, and ends the outline sooner once that has more than `limit` rows.
+async fn with_carried(asked: &Asked, mut outline: Outline, limit: usize) -> Result<Outline, HoldingsError> {
+    let edges =
+        asked.definition.edges().filter(|&edge| outline.span.contains(edge)).sorted_unstable().dedup().collect_vec();
+    let (mut rest, mut count) = (&edges[..], FIRST_EDGES);
+    while let Some(&first) = rest.first() {
+        if outline.carried_rows().nth(limit).is_some() {
+            outline.end_at(first);
+            break;
+        }
+        let some = rest.split_off(..count.min(rest.len())).expect("it has so many");
+        let span = Span::new(first, some[some.len() - 1] + 1);
+        count *= 2;
+        // Only the wallets that join or leave are read, unless those are most of a fund that may have stored sums.
+        let (mut asked, carriers) = (asked.at(span.last()), asked.definition.carriers(span));
+        if carriers.stakes.len() * 2 <= asked.definition.stakes.len() {
+            asked = asked.service.asked_of(&asked.as_of, Arc::new(carriers)).await?;
+        }
+        let only = outline.only.map(|only| vec![only.token]);
+        only.iter().for_each(|only| asked.shards.retain(|shard| shard.has(&only[0])));
+        let mut parts = asked.by_shard(move |asked, shard| {
+            let mut below = asked.below(shard, first).narrowed_to(only.clone());
+            below.focus.kinds = Kinds::CARRIED;
+            async move { asked.gather_through(below, Detail::Legs).await }
+        });
+        while let Some(excerpts) = parts.try_next().await? {
+            let is_new = move |it: &Posting| !it.kind.is_transfer() && span.contains(it.effective);
+            outline = merging(excerpts, move |excerpts| outline.add(excerpts, is_new)).await?;
+        }
     }
-    let end = outline.span.end;
-    merging(before, move |before| outline.add(before, end)).await
+    Ok(outline)
 }
 
 /// Those of `marked` that have no row from the start of the cursor's period up to the block that its page starts in.
@@ -325,15 +375,18 @@ async fn unmoved(
         return Ok(marked);
     }
     let mut carried = HashMap::<(Asset, Kind), Amount>::default();
-    for shard in marked.keys().sorted_unstable().map(|token| asked.shard_of(token)).dedup().collect_vec() {
-        let excerpts = asked.sums_through(shard, earlier).await?;
+    let then = asked.at(earlier.last());
+    for (shard, some) in asked.shards_of(&marked.keys().copied().sorted_unstable().collect_vec()) {
+        let mut below = then.below(shard, earlier.start).narrowed_to(Some(some));
+        below.focus.kinds = Kinds::AMOUNTS;
+        let excerpts = then.gather_through(below, Detail::Sums).await?;
         let tokens = tokens.clone();
         let sifting = merging(excerpts, move |excerpts| {
             let merged = tokens.merge(excerpts, |asset, rule, postings| {
                 for posting in postings.iter().filter(|it| !it.kind.is_count() && earlier.contains(it.effective)) {
-                    if posting.kind.is_transfer() {
+                    if posting.kind.is_transfer() && posting.count != 0 {
                         marked.remove(&asset.token);
-                    } else if marked.contains_key(&asset.token) {
+                    } else if !posting.kind.is_transfer() && marked.contains_key(&asset.token) {
                         *carried.entry((asset, posting.kind)).or_default() += posting.size_under(rule);
                     }
                 }

@@ -4,8 +4,9 @@ use crate::sheet::{Rows, Sheet};
 use crate::tokens::Tokens;
 use crate::totals::{self, Page, Wanted};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
-use crate::{Statement, StatementLine, Subject, Warnings, keepers};
-use accounts::token_range::TokenRange;
+use crate::{Statement, StatementLine, Subject, Warnings};
+use accounts::token_range::finest_of;
+use accounts::{Family, TokenRange};
 use corvid::{Address, Asset, Height, Span};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -13,16 +14,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdings_index::cpu::compute;
 use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
-use holdings_index::plan::Detail;
-use holdings_index::posting::Share;
+use holdings_index::order::{Detail, Kinds};
 use holdings_index::section::{self, Excerpt};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
-/// The shards of one answer that are under way at once: one for each keeper, within these limits. They bound its memory,
-/// and what a small answer's calls may find queued on this node's link.
-const SHARDS_AT_ONCE: RangeInclusive<usize> = 4..=MOST_PARTS_AHEAD;
+/// The most shards of one answer that are under way at once. It bounds the answer's memory, and what a small answer's calls
+/// may find queued on this node's link.
 pub const MOST_PARTS_AHEAD: usize = 16;
 
 /// A subject with this much in one file has millions of rows, and the text of one shard takes many megabytes. So few of
@@ -30,6 +28,9 @@ pub const MOST_PARTS_AHEAD: usize = 16;
 const GIANT_BYTES: usize = 32 << 20;
 const GIANT_SHARDS_AT_ONCE: usize = 3;
 static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
+
+/// A later page's range of tokens is at most this many times those that it has read.
+const RANGE_GROWTH: usize = 4;
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;
@@ -42,7 +43,8 @@ pub(crate) struct Asked {
     pub definition: Arc<Definition>,
     /// More than one only if it holds very many tokens.
     pub shards: Vec<TokenRange>,
-    pub is_giant: bool,
+    /// About how much it holds, if that is known before its legs are read.
+    bytes: Option<usize>,
 }
 
 impl Holdings {
@@ -155,62 +157,64 @@ impl Holdings {
         definition: Arc<Definition>,
         all: TokenRange,
     ) -> Result<Asked, HoldingsError> {
-        let asked =
-            Asked { service: self.clone(), as_of: as_of.clone(), definition, shards: Vec::new(), is_giant: false };
-        let (shards, bytes) =
-            self.gatherer.shards(asked.order(all, Span::new(0, as_of.block + 1), Detail::Net)).await?;
-        Ok(Asked { shards, is_giant: bytes >= GIANT_BYTES, ..asked })
+        let size = self.gatherer.shards(&as_of.view, &definition, all.has_items).boxed().await;
+        let (shards, bytes) = size.map_or((vec![all], None), |(shards, bytes)| (shards, Some(bytes)));
+        Ok(Asked { service: self.clone(), as_of: as_of.clone(), definition, shards, bytes })
     }
 }
 
 impl Asked {
+    pub fn at(&self, block: Height) -> Self {
+        Self { as_of: AsOf { block, ..self.as_of.clone() }, ..self.clone() }
+    }
+
     pub fn shard_of(&self, token: &Address) -> TokenRange {
         *self.shards.iter().find(|shard| shard.has(token)).expect("the shards have every token")
     }
 
-    /// Excerpts that give the balances before block `end`, and what is yet to take effect by the bound.
-    pub async fn below(&self, shard: TokenRange, end: Height) -> Result<Vec<Excerpt>, HoldingsError> {
-        let definitions = std::slice::from_ref(&self.definition);
-        Ok(self.service.openings.excerpts(&self.as_of, definitions, shard, end).await?.remove(0))
+    pub fn order(&self, shard: TokenRange, span: Span, detail: Detail) -> Order {
+        self.as_of.order(vec![self.definition.clone()], shard, span, detail)
     }
 
-    /// The fewest excerpts that have the postings from the blocks of `span`.
-    pub async fn gather(&self, shard: TokenRange, span: Span, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
-        Ok(self.service.gatherer.for_question(self.order(shard, span, detail)).boxed().await?.remove(0))
+    /// That of the balances before block `end`, and of what is yet to take effect by the bound.
+    pub fn below(&self, shard: TokenRange, end: Height) -> Order {
+        self.order(shard, Span::new(0, end), Detail::Net)
     }
 
-    /// Excerpts that give the balances before `period`, and the sum of each kind of posting within it.
-    pub async fn sums_through(&self, shard: TokenRange, period: Span) -> Result<Vec<Excerpt>, HoldingsError> {
-        let read = |asked: Self| async move {
-            futures::try_join!(asked.below(shard, period.start), asked.gather(shard, period, Detail::SUMS))
-        };
-        let (before, within) = self.or_narrowed(|| period, read).await?;
+    pub async fn gather(&self, order: Order) -> Result<Vec<Excerpt>, HoldingsError> {
+        Ok(self.service.gatherer.excerpts(&order).boxed().await?.remove(0))
+    }
+
+    /// The excerpts of an order from [`Self::below`], and those of the blocks from there through the bound.
+    pub async fn gather_through(&self, below: Order, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
+        let rest = Order { span: Span::new(below.span.end, self.as_of.block + 1), detail, ..below.clone() };
+        let (before, within) = futures::try_join!(self.gather(below), self.gather(rest))?;
         Ok([before, within].concat())
     }
 
-    fn order(&self, shard: TokenRange, span: Span, detail: Detail) -> Order {
-        let AsOf { view, decoder, .. } = self.as_of.clone();
-        Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
+    /// Each shard that has any of some tokens, which rise, with those.
+    pub fn shards_of(&self, tokens: &[Address]) -> Vec<(TokenRange, Vec<Address>)> {
+        let together = tokens.chunk_by(|a, b| self.shard_of(a).has(b));
+        together.map(|some| (self.shard_of(&some[0]), some.to_vec())).collect()
     }
 
     fn rendered<T: Send + 'static>(self, render: fn(Rows) -> T) -> Parts<T> {
         self.by_shard(move |asked, shard| async move {
-            let (sheet, tokens) = asked.sheet(shard).await?;
+            let (sheet, tokens) = asked.sheet(shard, Kinds::ALL).await?;
             Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
         })
     }
 
-    async fn sheet(&self, shard: TokenRange) -> Result<(Sheet, Tokens), HoldingsError> {
-        let read = |Self { service, as_of, definition, .. }| async move {
-            service.openings.sheets(&as_of, &[definition], shard, service.tokens(&as_of)).await
-        };
-        let (mut sheets, tokens) = self.or_narrowed(|| self.as_of.close(), read).await?;
+    async fn sheet(&self, shard: TokenRange, kinds: Kinds) -> Result<(Sheet, Tokens), HoldingsError> {
+        let Self { service, as_of, definition, .. } = self;
+        let (mut sheets, tokens) =
+            service.sheets(as_of, std::slice::from_ref(definition), (shard, kinds), service.tokens(as_of)).await?;
         Ok((sheets.remove(0), tokens))
     }
 
     async fn balances(&self, shard: TokenRange, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
         let block = self.as_of.block;
-        let below = self.or_narrowed(|| self.as_of.close(), |asked| async move { asked.below(shard, block + 1).await });
+        let below = self.gather(self.below(shard, block + 1).narrowed_to(wanted.tokens()));
         let (excerpts, tokens) = futures::try_join!(below, self.service.tokens(&self.as_of))?;
         let subject = self.definition.clone();
         let page = move |excerpts: &[Excerpt]| totals::balances((&tokens, &subject), excerpts, block, wanted);
@@ -230,7 +234,7 @@ impl Asked {
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
     ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
-        let sums = self.sums_through(shard, Span::new(from_block, block + 1));
+        let sums = self.gather_through(self.below(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
         let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
         let subject = self.definition.clone();
         let part = move |excerpts: &[Excerpt]| {
@@ -247,36 +251,53 @@ impl Asked {
         of_shard: impl Fn(TokenRange, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
     ) -> Result<Page<T>, HoldingsError> {
         let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
-        for &shard in &self.shards[self.shards.partition_point(|shard| shard.is_below(&first.token))..] {
+        let (start, mut shard) = (finest_of(&first.token), self.shard_of(&first.token));
+        if self.bytes.is_none() {
+            shard = TokenRange { first: start, last: start, ..shard };
+        }
+        loop {
             let part = of_shard(shard, Wanted { first, limit: limit - rows.len(), ..Wanted::ALL }).await?;
             rows.extend(part.rows);
             warnings.add(&part.warnings);
-            if part.next.is_some() {
+            if part.next.is_some() || shard.last == TokenRange::ALL.last {
                 return Ok(Page { rows, warnings, next: part.next });
             }
+            let next = shard.last + 1;
+            if self.bytes.is_some() {
+                shard = *self.shards.iter().find(|it| it.first == next).expect("the shards have every token");
+                continue;
+            }
+            // The rows so far tell how many more ranges are needed, unless the page began at the end of its first.
+            let read = usize::from(next - start);
+            let needed = ((limit + 1 - rows.len()) * read * 3 / 2).checked_div(rows.len()).unwrap_or(usize::MAX);
+            let more = if first == Asset::default() { needed } else { needed.min(read * RANGE_GROWTH) };
+            let last = next + more.min(usize::from(TokenRange::ALL.last - next)) as u8;
+            shard = TokenRange { first: next, last, ..shard };
         }
-        Ok(Page { rows, warnings, next: None })
     }
 
-    /// One token's page, with the count of all undecoded events. That stands under the zero address.
+    /// One token's page, with the count of all undecoded events.
     pub async fn with_undecoded<T>(
         &self,
         page: BoxFuture<'_, Result<Page<T>, HoldingsError>>,
     ) -> Result<Page<T>, HoldingsError> {
-        let mut page = page.await?;
-        let zero = self.balances(self.shard_of(&Address::ZERO), Wanted::only(Asset::default())).await?;
-        page.warnings.undecoded.wallet_events = zero.warnings.undecoded.wallet_events;
+        let AsOf { block, decoder, .. } = self.as_of;
+        let order = self.below(self.shard_of(&Address::ZERO), block + 1);
+        let (mut page, counts) =
+            futures::try_join!(page, self.service.gatherer.of_family(&order, Family::Undecoded(decoder)).boxed())?;
+        let mut events = 0;
+        section::merge(&counts[0], |_, postings| {
+            events += postings.iter().filter(|it| it.effective <= block).map(|it| it.count.unsigned_abs()).sum::<u64>();
+        })?;
+        page.warnings.undecoded.wallet_events = events;
         Ok(page)
     }
 
-    /// The events through the bound that name the wallets.
-    pub async fn wallets_warnings(mut self) -> Result<Warnings, HoldingsError> {
-        // Items add nothing to them. A smaller subject's sums are shared with its other questions.
-        if self.is_giant {
-            self =
-                self.service.asked_for(&self.as_of, self.definition.clone(), TokenRange::WITHOUT_ITEMS).boxed().await?;
-        }
-        let parts = self.by_shard(async |asked, shard| asked.sheet(shard).await.map(|(sheet, _)| sheet.warnings));
+    /// The events through the bound that name the wallets. Items add nothing to them.
+    pub async fn wallets_warnings(&self) -> Result<Warnings, HoldingsError> {
+        let asked = self.service.asked_for(&self.as_of, self.definition.clone(), TokenRange::WITHOUT_ITEMS).await?;
+        let parts = asked
+            .by_shard(async |asked, shard| asked.sheet(shard, Kinds::COUNTS).await.map(|(sheet, _)| sheet.warnings));
         let mut warnings = Warnings::default();
         parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add_wallets(part));
         Ok(warnings)
@@ -288,7 +309,7 @@ impl Asked {
         match cursor.only {
             _ if !cursor.is_first() => {}
             Some(asset) => warnings.add_wallets(&self.balance(asset).await?.warnings),
-            None => warnings = self.clone().wallets_warnings().await?,
+            None => warnings = self.wallets_warnings().await?,
         }
         Ok(warnings)
     }
@@ -301,11 +322,11 @@ impl Asked {
         if let [only] = self.shards[..] {
             return part(Arc::new(self), only).into_stream().boxed();
         }
-        let width = keepers::of_index(&self.as_of.view).len().clamp(*SHARDS_AT_ONCE.start(), *SHARDS_AT_ONCE.end());
-        let width = if self.is_giant { GIANT_SHARDS_AT_ONCE } else { width };
+        let is_giant = self.bytes >= Some(GIANT_BYTES);
+        let width = if is_giant { GIANT_SHARDS_AT_ONCE } else { runtime::cores().clamp(4, MOST_PARTS_AHEAD) };
         let (shards, asked) = (self.shards.clone(), Arc::new(self));
         let start = move |shard| {
-            let (is_giant, work) = (asked.is_giant, part(asked.clone(), shard));
+            let work = part(asked.clone(), shard);
             let in_turn = async move {
                 let _turn = if is_giant { GIANT_SHARDS.acquire().await.ok() } else { None };
                 work.await

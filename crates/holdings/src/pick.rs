@@ -6,13 +6,12 @@ use crate::tokens::Tokens;
 use corvid::echo::{ItemMove, echoes};
 use corvid::{Address, B256, Height, Position, U256, token::Form};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream};
-use holdings_index::holders::Found;
-use holdings_index::scan::{CATCH_UP, listed};
 use itertools::Itertools;
 use jiff::Timestamp;
-use ledger::{File, FileId, Revision, State};
+use ledger::{File, FileId, Revision, Segment, State};
 use segment::{Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use store::{Patience, Remote, RemoteTask, Store};
 use tokio::sync::Semaphore;
 
@@ -20,6 +19,11 @@ use tokio::sync::Semaphore;
 const SEGMENTS_AT_ONCE: usize = 16;
 /// The same for all callers on a node. A read holds up to 4 MiB, mostly for other nodes, where its user is not known.
 static READS: Semaphore = Semaphore::const_new(64);
+
+/// How long a holder waits to learn of the segments that the caller has seen.
+const CATCH_UP: Duration = Duration::from_secs(3);
+
+type Found<T> = Result<Vec<T>, HoldingsError>;
 
 /// A segment's events, and the block and amount of each transfer wanted there. It has at least one.
 type Item = (FileId, Vec<(Height, U256)>);
@@ -104,6 +108,11 @@ impl Picking<'_> {
         };
         Ok(transfers.into_iter().map(row).collect())
     }
+}
+
+fn listed(view: &State, block: Height, events: FileId) -> Result<&Segment, HoldingsError> {
+    let segment = view.log.segment_at(block).filter(|segment| segment.events == events);
+    segment.map(AsRef::as_ref).ok_or_else(|| HoldingsError::Unavailable(format!("block {block} is not listed here")))
 }
 
 /// An echo stays if its token's rule reads it as an amount, and not as an item.

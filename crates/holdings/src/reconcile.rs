@@ -1,6 +1,5 @@
 //! Compares books with the chain.
 
-use crate::keepers;
 use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
@@ -13,18 +12,17 @@ use corvid::{Address, Asset, Height};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Name};
+use holdings_index::order::Kinds;
 use holdings_index::section::rank;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use store::blocking;
 
 /// Funds whose excerpts are read together. More would hold more in memory, and fewer would make more requests.
 const FUNDS_PER_BATCH: usize = 24;
 
-/// Batches under way at once: one for each keeper, within these limits on this node's memory.
-const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
+const BATCHES_AT_ONCE: usize = 16;
 
 pub const MAX_BREAKS: usize = 2_000_000;
 
@@ -119,13 +117,7 @@ impl Holdings {
             let (definitions, block) =
                 (batch.iter().map(|(definition, _)| definition.clone()).collect_vec(), as_of.block);
             async move {
-                let (sheets, tokens) = match self.openings.sheets(as_of, &definitions, shard, tokens.clone()).await {
-                    Err(HoldingsError::Crowded) => {
-                        let narrowed = self.narrowed(as_of, &definitions, as_of.close()).await?;
-                        self.openings.sheets(as_of, &narrowed, shard, tokens).await?
-                    }
-                    sheets => sheets?,
-                };
+                let (sheets, tokens) = self.sheets(as_of, &definitions, (shard, Kinds::ALL), tokens).await?;
                 let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
                     let holds = &definition.stakes;
                     let sums = books.owned(shard, holds, block).filter(|it| it.wallet.is_none());
@@ -142,8 +134,7 @@ impl Holdings {
             .boxed()
         };
         let batches: Vec<_> = self.batches(as_of, definitions, books).await?.into_iter().map(compare_batch).collect();
-        let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
-        let mut compared = stream::iter(batches).buffer_unordered(width).boxed().try_concat().await?;
+        let mut compared = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).boxed().try_concat().await?;
         compared.extend(of_wallets);
         Ok(blocking(move || report(funds, compared, &marked, not_in_books)).await)
     }

@@ -1,17 +1,15 @@
 //! What a definition holds of one shard at a block, in about 32 bytes a row.
 //!
-//! A keeper makes a *draft*, which needs only the excerpts and the tokens' rules. The node that is asked has the lists of
-//! emitters, and marks it. A row is a token, a byte of flags, a byte for the amount's length, and its magnitude. An
-//! item's goes on with the length and the bytes of its ID.
+//! A row is a token, a byte of flags, a byte for the amount's length, and its magnitude. An item's goes on with the length
+//! and the bytes of its ID.
 
-use crate::tokens::{Rules, Tokens, shows_token};
+use crate::tokens::{Tokens, shows_token};
 use crate::{Amount, Holding, Label, Marks, Warnings};
 use bytes::Bytes;
-use corvid::{Address, Asset, Height, U256, varint};
+use corvid::{Address, Asset, Height, U256};
 use holdings_index::posting::Kind;
 use holdings_index::section::{self, Excerpt, Malformed};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 const NEGATIVE: u8 = 1;
 const UNDECODED: u8 = 2;
@@ -24,29 +22,25 @@ const FLAGS: usize = size_of::<Address>();
 const LENGTH: usize = FLAGS + 1;
 const MAGNITUDE: usize = LENGTH + 1;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Sheet {
     /// In order of asset, without zero balances.
     rows: Bytes,
     len: usize,
-    /// A draft's have no token counted, nor any of the events in `doubts` and `guesses`.
     pub warnings: Warnings,
-    /// In a draft, each contract whose events are unexplained if it is a token, and how many of them name the wallets.
-    doubts: Bytes,
-    /// The same for events that are unexplained if their contract also reports in ERC-1155.
-    guesses: Bytes,
     /// Whether its rows are marked if they are negative.
     is_judged: bool,
 }
 
 impl Sheet {
-    /// `excerpts` must cover the blocks from 0 through `block`.
-    pub fn draft(rules: &Rules, excerpts: &[Excerpt], block: Height) -> Result<Self, Malformed> {
+    /// `excerpts` must cover the blocks from 0 through `block`. One that has the zero address's balances is not judged.
+    pub fn new(tokens: &Tokens, excerpts: &[Excerpt], block: Height, is_judged: bool) -> Result<Self, Malformed> {
         let room = excerpts.iter().map(|excerpt| excerpt.section.len()).max().unwrap_or(0);
-        let (mut rows, mut len, mut warnings, mut doubts, mut guesses) =
-            (Vec::with_capacity(room), 0, Warnings::default(), Vec::new(), Vec::new());
+        let (mut rows, mut len, mut warnings) = (Vec::with_capacity(room), 0, Warnings::default());
+        // Counts of events that are unexplained if their contract is a token, and of those that are if it also reports in ERC-1155.
+        let (mut doubts, mut guesses) = (Vec::new(), Vec::new());
         section::merge_with_items(excerpts, |contract, postings, items| {
-            let (rule, mut balance, mut events, mut guessed) = (rules.of(&contract), Amount::ZERO, 0, 0);
+            let (rule, mut balance, mut events, mut guessed) = (tokens.rule(&contract), Amount::ZERO, 0, 0);
             for posting in postings.iter().filter(|posting| posting.effective <= block) {
                 match posting.kind {
                     Kind::Undecoded => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
@@ -59,9 +53,9 @@ impl Sheet {
             if events == 0 || postings.iter().any(shows_token) {
                 warnings.unexplained.wallet_events += events;
             } else {
-                put_count(&mut doubts, contract, events);
+                doubts.push((contract, events));
             }
-            put_count(&mut guesses, contract, guessed);
+            guesses.extend((guessed > 0).then_some((contract, guessed)));
             len += put_row(&mut rows, contract, None, balance);
             for same in rule.by_item(items) {
                 let counted = same.iter().filter(|(_, posting)| posting.effective <= block);
@@ -69,15 +63,11 @@ impl Sheet {
                 len += put_row(&mut rows, contract, Some(same[0].0), balance);
             }
         })?;
-        // Copies have no spare capacity, so the cache's weights are true.
-        let [rows, doubts, guesses] = [rows, doubts, guesses].map(|bytes| Bytes::copy_from_slice(&bytes));
-        Ok(Self { rows, len, warnings, doubts, guesses, is_judged: false })
-    }
-
-    /// Finishes a draft. One that has the zero address's balances is not judged for its negative ones.
-    pub fn marked(self, tokens: &Tokens, is_judged: bool) -> Self {
-        let (mut rows, mut warnings) = (self.rows.to_vec(), self.warnings.clone());
-        let (counts, held): (Vec<usize>, Vec<Address>) = self.starts().map(token_of).dedup_with_count().unzip();
+        warnings.unexplained.wallet_events += sum_counts(doubts, |contracts| tokens.are_tokens(contracts))
+            + sum_counts(guesses, |contracts| tokens.use_erc_1155(contracts));
+        let mut rest = &rows[..];
+        let (counts, held): (Vec<usize>, Vec<Address>) =
+            (0..len).map(|_| token_of(take_row(&mut rest))).dedup_with_count().unzip();
         let (mut at, mut is_listed) = (0, tokens.is_listed_in_order());
         for ((token, marks), count) in held.iter().zip(tokens.marks(&held)).zip(counts) {
             warnings.count_token(marks);
@@ -90,44 +80,22 @@ impl Sheet {
                 at += row_bytes(&rows[at..]);
             }
         }
-        warnings.unexplained.wallet_events += sum_counts(&self.doubts, |contracts| tokens.are_tokens(contracts))
-            + sum_counts(&self.guesses, |contracts| tokens.use_erc_1155(contracts));
-        Self { rows: rows.into(), len: self.len, warnings, doubts: Bytes::new(), guesses: Bytes::new(), is_judged }
+        // A copy has no spare capacity, so the cache's weights are true.
+        Ok(Self { rows: Bytes::copy_from_slice(&rows), len, warnings, is_judged })
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.len() + self.doubts.len() + self.guesses.len()
-    }
-
-    pub fn weight(&self) -> usize {
-        self.bytes()
+        self.rows.len()
     }
 
     pub fn rows<'a>(&'a self, tokens: &'a Tokens) -> Rows<'a> {
         Rows { rest: &self.rows, len: self.len, tokens, is_judged: self.is_judged }
     }
-
-    fn starts(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.rows[..];
-        (0..self.len).map(move |_| take_row(&mut rest))
-    }
-}
-
-#[inline]
-fn put_count(counts: &mut Vec<u8>, contract: Address, count: u64) {
-    if count > 0 {
-        counts.extend_from_slice(contract.as_slice());
-        varint::put(count, counts);
-    }
 }
 
 /// The sum of the counts of the contracts that `pick` says yes to.
-fn sum_counts(mut rest: &[u8], pick: impl FnOnce(&[Address]) -> Vec<bool>) -> u64 {
-    let (mut contracts, mut counts) = (Vec::new(), Vec::<u64>::new());
-    while let Some(contract) = rest.split_off(..size_of::<Address>()) {
-        contracts.push(token_of(contract));
-        counts.push(varint::take(&mut rest).expect("a count follows each contract"));
-    }
+fn sum_counts(counts: Vec<(Address, u64)>, pick: impl FnOnce(&[Address]) -> Vec<bool>) -> u64 {
+    let (contracts, counts): (Vec<Address>, Vec<u64>) = counts.into_iter().unzip();
     counts.into_iter().zip(pick(&contracts)).map(|(count, is_picked)| count * u64::from(is_picked)).sum()
 }
 

@@ -105,7 +105,7 @@ impl Holdings {
         let wallets =
             definitions.iter().enumerate().flat_map(|(nth, it)| it.stakes.iter().map(move |stake| (stake.wallet, nth)));
         let (rules, owners) = (Rules::new(&as_of.view, as_of.tokens, as_of.decoder)?, wallets.into_group_map());
-        let shared = Arc::new((rules, holdings_index::scan::decoder(&as_of.view, as_of.decoder)?, definitions, owners));
+        let shared = Arc::new((rules, crate::tokens::decoder(&as_of.view, as_of.decoder)?, definitions, owners));
         let pick = move |Position { block, .. }: Position, event: &Event<'_>| {
             let (rules, decoder, definitions, owners) = &*shared;
             let owners = event.names().filter_map(|name| owners.get(&Address::from(name))).flatten().copied();

@@ -1,7 +1,7 @@
 //! What one answer knows of tokens: their rules and labels in its version of the list, and their marks at its block.
 
-use crate::emitters::Emitted;
 use crate::{AsOf, HoldingsError, Label, Marks};
+use accounts::emitters::{Emitted, Sign};
 use corvid::token::Form;
 use corvid::{Address, Asset, B256, Height, Network};
 use foldhash::HashMap;
@@ -78,7 +78,7 @@ impl Rules {
         let counts_items = view.tokens.counts_items(tokens);
         let coin_logs =
             (!view.chain_kind.is_corvid()).then(|| Network::of(view.chain.unwrap_or_default().id).coin_logs);
-        let listed = remembered(&view.tokens, tokens, holdings_index::scan::decoder(view, decoder)?);
+        let listed = remembered(&view.tokens, tokens, self::decoder(view, decoder)?);
         Ok(Self { listed, counts_items, coin_logs })
     }
 
@@ -106,6 +106,10 @@ impl Rules {
         let is_coin = self.coin_logs == Some(*token);
         Rule { listed: self.listed.get(token).copied().unwrap_or_default(), counts_items: self.counts_items, is_coin }
     }
+}
+
+pub(crate) fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, HoldingsError> {
+    Decoder::of(&view.decoders, version).map_err(|error| HoldingsError::Unavailable(error.to_string()))
 }
 
 /// A question about many funds needs the rules for each of them.
@@ -209,10 +213,13 @@ impl Tokens {
     fn each_unexplained(&self, tokens: &[Address], mut each: impl FnMut(usize, Height)) {
         // The list of emitters is locked while it is read, so it is not asked again from within.
         let mut irregular = Vec::new();
-        self.emitted
-            .each(tokens, |nth, fact| irregular.extend((fact.kind().0 == Kind::Irregular).then_some((nth, fact))));
-        irregular.retain(|&(nth, fact)| self.is_unexplained(&tokens[nth], fact.kind().1));
-        irregular.into_iter().for_each(|(nth, fact)| each(nth, fact.block()));
+        self.emitted.each(tokens, |nth, sign, block| {
+            if let Sign::Irregular(form) = sign {
+                irregular.push((nth, form, block));
+            }
+        });
+        irregular.retain(|&(nth, form, _)| self.is_unexplained(&tokens[nth], form));
+        irregular.into_iter().for_each(|(nth, _, block)| each(nth, block));
     }
 
     /// Whether the token's events of this form are in no balance, or are counted by a guess.
@@ -225,14 +232,14 @@ impl Tokens {
     /// Which of some contracts have emitted a well-formed ERC-1155 transfer.
     pub fn use_erc_1155(&self, contracts: &[Address]) -> Vec<bool> {
         let mut use_it = vec![false; contracts.len()];
-        self.emitted.each(contracts, |nth, fact| use_it[nth] |= fact.kind() == (Kind::Irregular, Form::MultiToken));
+        self.emitted.each(contracts, |nth, sign, _| use_it[nth] |= sign == Sign::Irregular(Form::MultiToken));
         use_it
     }
 
     /// Which of some contracts, in rising order, are tokens.
     pub fn are_tokens(&self, contracts: &[Address]) -> Vec<bool> {
         let mut are_tokens: Vec<bool> = contracts.iter().map(self.is_listed_in_order()).collect();
-        self.emitted.each(contracts, |nth, fact| are_tokens[nth] |= fact.kind().0 == Kind::Token);
+        self.emitted.each(contracts, |nth, sign, _| are_tokens[nth] |= sign == Sign::Token);
         are_tokens
     }
 

@@ -23,6 +23,11 @@ impl Wanted {
     pub fn only(asset: Asset) -> Self {
         Self { only: Some(asset), ..Self::ALL }
     }
+
+    /// `None` for all.
+    pub fn tokens(&self) -> Option<Vec<Address>> {
+        self.only.map(|only| vec![only.token])
+    }
 }
 
 /// The rows of a range of assets, and the warnings of the contracts that start in that range. So pages' warnings add up,

@@ -208,7 +208,7 @@ impl Holdings {
     async fn locate(&self, as_of: &AsOf, hashes: &HashSet<B256>, sides: [Span; 2]) -> Vec<Span> {
         let (keys, mut spans) = (hashes.iter().copied().map(segment::Key::Transaction).collect_vec(), Vec::new());
         for side in sides.into_iter().filter(|side| !side.is_empty()) {
-            let found = self.gatherer.locator.locate(&as_of.view, &keys, side).await.spans;
+            let found = self.locator.locate(&as_of.view, &keys, side).await.spans;
             let joined = found.chunks(found.len().div_ceil(MOST_DISTANT_SPANS).max(1));
             spans.extend(joined.map(|some| Span::new(some[0].start, some[some.len() - 1].end)));
         }

@@ -8,6 +8,7 @@ use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, Unexplained
 use corvid::{Address, Asset, Height, Position, Span, body::Event, token::Form};
 use futures::{FutureExt, StreamExt, stream};
 use holdings_index::definition::{Definition, end_of};
+use holdings_index::order::Kinds;
 use holdings_index::posting::{Kind, Posting};
 use itertools::Itertools;
 use segment::Reader;
@@ -63,8 +64,7 @@ impl Holdings {
         let (definition, (places, end)) = match (&cursor.subject, cursor.only.map(|only| only.token)) {
             (Some(subject), _) => {
                 let asked = self.asked(as_of, subject).await?;
-                let read = |asked| async move { self.places_naming(&asked, tokens, cursor, wanted).await };
-                let places = asked.or_narrowed(|| as_of.close(), read).await?;
+                let places = self.places_naming(&asked, tokens, cursor, wanted).await?;
                 (Some(asked.definition), places)
             }
             (None, Some(token)) => (None, self.places_of(as_of, tokens, token, cursor.from_block).await),
@@ -119,7 +119,7 @@ impl Holdings {
                 && posting.effective <= bound
                 && only.is_none_or(|only| only.token == asset.token)
         };
-        let mut legs = Legs::new(asked, tokens, cursor.from_block, only);
+        let mut legs = Legs::new(asked, tokens, cursor.from_block, (only, Kinds::COUNTS));
         let (mut places, mut found) = (BTreeMap::<Height, (Span, BTreeSet<Address>)>::new(), 0);
         while found < wanted
             && places.len() < MAX_PAGE_SEGMENTS
@@ -153,7 +153,7 @@ impl Holdings {
     ) -> (Vec<Place>, Height) {
         let (view, end) = (&as_of.view, as_of.block + 1);
         let rest = Span::new(tokens.first_unexplained(&token).map_or(end, |first| first.max(from_block)), end);
-        let located = self.gatherer.locator.locate(view, &[segment::Key::Contract(token)], rest).await;
+        let located = self.locator.locate(view, &[segment::Key::Contract(token)], rest).await;
         let by_segment = |&found: &Span| {
             let clip = move |span: Span| Span::new(span.start.max(found.start), span.end.min(found.end));
             view.log.segments_in(found).map(move |segment| (clip(segment.span()), vec![token]))

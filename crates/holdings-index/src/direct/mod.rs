@@ -28,6 +28,9 @@ const WINDOW_BYTES_PER_CORE: usize = 64 << 20;
 /// A window ends once one wallet has about so many legs in it.
 const WINDOW_LEGS: u64 = 1 << 20;
 
+/// A fund's busiest wallet is taken to have so many times the mean of its wallets' legs.
+const BUSIEST_SHARE: u64 = 16;
+
 const WALLETS_PER_READ: usize = 2048;
 const READS_AT_ONCE: usize = 8;
 
@@ -38,17 +41,9 @@ const SHARD_BITS: u8 = 16;
 const LARGE_WINDOW_BYTES: usize = 16 << 20;
 static LARGE_WINDOWS: Semaphore = Semaphore::const_new(2);
 
-/// Each definition's excerpts. A wallet that several of them have is read once.
-pub async fn excerpts(
-    accounts: &accounts::Reader,
-    view: &View,
-    definitions: &[Arc<Definition>],
-    extent: Extent,
-) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
-    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, is_background: false }.excerpts().await
-}
-
-/// The same at a low priority, for a job. Under [`Detail::Legs`] even what wallets bring and take has a posting for each leg.
+/// [`Direct::excerpts`] at a low priority, for a job.
+///
+/// Under [`Detail::Legs`] even what wallets bring and take has a posting for each leg.
 pub async fn excerpts_in_background(
     accounts: &accounts::Reader,
     view: &View,
@@ -102,7 +97,7 @@ enum Attempt {
 }
 
 impl Direct<'_> {
-    /// Each definition's excerpts of the whole span.
+    /// Each definition's excerpts of the whole span. A wallet that several of them have is read once.
     pub async fn excerpts(&self) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let (terms, mut all) = (self.terms(), vec![Vec::new(); self.definitions.len()]);
         let (wallets, mut rest, mut width) = (self.wallets(&terms), self.extent.span, u64::MAX);
@@ -115,11 +110,15 @@ impl Direct<'_> {
         Ok(all)
     }
 
-    /// The same for the span's first blocks, which it also gives. They end sooner only if some wallet has `at_least` legs
-    /// in them, or if more would take too much memory.
-    pub async fn first_legs(&self, at_least: u64) -> Result<(Span, Vec<Vec<Excerpt>>), HoldingsError> {
+    /// The same for the span's first blocks, which it also gives. They have up to about so many `legs`, or one block's.
+    pub async fn first_legs(&self, legs: u64) -> Result<(Span, Vec<Vec<Excerpt>>), HoldingsError> {
         let mut terms = self.terms();
-        let window = self.read(&self.wallets(&terms), self.extent.span, accounts::Detail::Legs { at_least }).await?;
+        let wallets = self.wallets(&terms);
+        let at_least = (legs * BUSIEST_SHARE).div_ceil(wallets.len().max(1) as u64).min(legs);
+        let mut window = self.read(&wallets, self.extent.span, accounts::Detail::Legs { at_least }).await?;
+        let bytes = window.bytes;
+        let window =
+            cpu::compute(bytes, TokenRange::ALL, move || window.shorten(legs as usize).map(|()| window)).await?;
         let span = window.want.span;
         terms.extent = Extent { span, detail: Detail::Legs, ..terms.extent };
         Ok((span, self.translate(window, terms, vec![Vec::new(); self.definitions.len()]).await?))
@@ -152,8 +151,8 @@ impl Direct<'_> {
             stakes.next().is_none_or(is_unbroken) && stakes.next().is_none()
         };
         match (self.extent.detail, self.definitions.iter().all(is_plain)) {
-            (Detail::Net, true) => accounts::Detail::Net,
-            (Detail::Net, false) => accounts::Detail::NetAndNames,
+            (Detail::Net, false) if self.focus.kinds.counts => accounts::Detail::NetAndNames,
+            (Detail::Net, _) => accounts::Detail::Net,
             (Detail::Sums, true) => accounts::Detail::Totals,
             _ => accounts::Detail::Legs { at_least },
         }
@@ -201,7 +200,7 @@ impl Direct<'_> {
             window.want.span.end = window.want.span.end.min(found.want.span.end);
             window.bytes += found.slices.iter().map(|(_, slice)| slice.bytes()).sum::<usize>();
             let dictionary = window.contracts.len() as u32;
-            window.contracts.push(view.contracts.clone());
+            window.contracts.push(found.contracts);
             window.slices.extend(found.slices.into_iter().map(|(nth, slice)| (some[nth as usize], dictionary, slice)));
             if done < wallets.len() && window.bytes > most_bytes() && want.span.len() > 1 {
                 return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + most_bytes() / 2));

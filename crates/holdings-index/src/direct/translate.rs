@@ -83,10 +83,10 @@ fn tasks<'a>(definition: &'a Definition, window: &Window, terms: &Terms) -> Vec<
 }
 
 fn repeats(tasks: &[Task<'_>], window: &Window, terms: &Terms, threads: usize) -> Result<Repeats, HoldingsError> {
-    if tasks.iter().map(|(stakes, _)| stakes[0].wallet).all_equal() {
+    let has_sides = terms.extent.detail != Detail::Net && terms.focus.kinds.transfers;
+    if !(has_sides || terms.focus.kinds.counts) || tasks.iter().map(|(stakes, _)| stakes[0].wallet).all_equal() {
         return Ok(Repeats::default());
     }
-    let has_sides = terms.extent.detail != Detail::Net && !terms.focus.only_counts;
     let seen = share(threads, tasks.iter(), |tasks| {
         let mut noting = Noting { stakes: &[], has_sides, seen: Seen::new(threads) };
         for &(stakes, nth) in tasks {
@@ -111,6 +111,27 @@ fn combined(excerpts: &[Excerpt], extent: Extent, threads: usize) -> Result<Vec<
 }
 
 impl Window {
+    /// Ends it with the block in which it has so many legs.
+    pub fn shorten(&mut self, legs: usize) -> Result<(), HoldingsError> {
+        struct Blocks(Vec<Height>);
+        impl Visitor for Blocks {
+            fn leg(&mut self, leg: &Leg) {
+                self.0.push(leg.position.block);
+            }
+
+            fn total(&mut self, _: &Total) {}
+        }
+        let mut blocks = Blocks(Vec::new());
+        for nth in 0..self.slices.len() {
+            self.visit(nth, &mut blocks)?;
+            if blocks.0.len() > legs {
+                self.want.span.end = *blocks.0.select_nth_unstable(legs).1 + 1;
+                blocks.0.truncate(legs);
+            }
+        }
+        Ok(())
+    }
+
     fn visit(&self, nth: usize, visitor: &mut impl Visitor) -> Result<(), HoldingsError> {
         let (_, dictionary, slice) = &self.slices[nth];
         let visited = slice.visit(&self.want, &self.contracts[*dictionary as usize], visitor);
@@ -182,9 +203,6 @@ impl<'a> Drafting<'a> {
         if role == Role::Named {
             return self.count(token, position, posting);
         }
-        if self.terms.focus.only_counts {
-            return;
-        }
         // All that a wallet has brought and taken within the span cancels out of a net balance.
         let block = if extent.detail == Detail::Net { extent.span.last() } else { source };
         let next = next_at(self.stakes, block);
@@ -192,7 +210,7 @@ impl<'a> Drafting<'a> {
         let change = if role == Role::Sent { Posting { amount: -amount, count: -count, ..posting } } else { posting };
         let is_internal = || position.is_some_and(|it| self.repeats.is_internal(it));
         let own = match (role, extent.detail) {
-            _ if !is_owned => None,
+            _ if !is_owned || !self.terms.focus.kinds.transfers => None,
             (_, Detail::Net) => (role != Role::ToSelf).then_some(change),
             (Role::Received, _) => (!is_internal()).then_some(posting),
             (Role::Sent, _) if !is_internal() => Some(Posting { kind: Kind::Out, ..posting }),
@@ -200,7 +218,7 @@ impl<'a> Drafting<'a> {
         };
         own.inspect(|&own| self.drafts.push(token, item, own));
         let edge = 2 * next + usize::from(is_owned);
-        if role == Role::ToSelf || self.edge(edge).is_none() {
+        if role == Role::ToSelf || !self.terms.focus.kinds.carried || self.edge(edge).is_none() {
             return;
         }
         if self.terms.carries_each_leg {
@@ -217,7 +235,8 @@ impl<'a> Drafting<'a> {
     }
 
     fn count(&mut self, token: Address, position: Option<Position>, posting: Posting) {
-        let Some(stake) = self.stakes.get(next_at(self.stakes, posting.source)) else { return };
+        let next = self.stakes.get(next_at(self.stakes, posting.source));
+        let Some(stake) = next.filter(|_| self.terms.focus.kinds.counts) else { return };
         let kind = if self.terms.extent.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded };
         let posting =
             Posting { kind, effective: posting.source.max(stake.from_block), amount: Amount::ZERO, ..posting };

@@ -14,7 +14,6 @@ pub use sums::{combine_each, join, net, sum, sum_each};
 pub use write::SectionWriter;
 
 use crate::HoldingsError;
-use crate::posting::{Kind, Share};
 use accounts::token_range::{FINEST, TokenRange};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, varint};
@@ -73,7 +72,7 @@ pub fn cut(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
 }
 
 fn cut_tokens(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
-    if shard.in_whole() == 1 || section.is_empty() {
+    if shard.finest().count() == FINEST || section.is_empty() {
         return Ok(section);
     }
     let head = SectionHead::read(&section)?;
@@ -88,33 +87,6 @@ fn cut_tokens(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
         }
         if shard.has(&token) {
             writer.push_entry(&token, None, &entry);
-        }
-    }
-    Ok(writer.finish())
-}
-
-/// A section's postings of one share.
-pub fn select(section: Bytes, share: Share) -> Result<Bytes, Malformed> {
-    if share == Share::All || section.is_empty() {
-        return Ok(section);
-    }
-    let (head, always) = (SectionHead::read(&section)?, Span::new(0, Height::MAX));
-    let (mut entries, mut writer) = (head.entries(), SectionWriter::new(head.origin));
-    let (mut postings, mut items) = (Vec::new(), Vec::new());
-    while let Some(entry) = entries.take()? {
-        // A holder's counts stand under the zero address, which comes first. So the balances after it are copied as they are.
-        if share == Share::Balances && entry.token()? != Address::ZERO {
-            return Ok(section);
-        }
-        postings.clear();
-        entry.read_postings(head.origin, always, &mut postings)?;
-        postings.retain(|posting| (posting.kind == Kind::Undecoded) == (share == Share::Counts));
-        if share == Share::Balances {
-            entry.read_items(head.origin, always, &mut items)?;
-        }
-        writer.push(&entry.token()?, &postings, &items);
-        if share == Share::Balances {
-            return Ok(head.with_entries(&[writer.entries(), entries.rest].concat()));
         }
     }
     Ok(writer.finish())

@@ -7,7 +7,7 @@ use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{AsOf, Cursor, Holdings, HoldingsError, Movement};
 use corvid::{Address, Height, Span, U256};
-use foldhash::HashMap;
+use foldhash::HashSet;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use holdings_index::definition::Definition;
 use holdings_index::section::rank;
@@ -64,7 +64,7 @@ impl Holdings {
         let pick = |some| {
             let parts = parts.clone();
             let dealt = async move {
-                let (found, times) = picking.run(&self.gatherer.remote, tokens, some).await?;
+                let (found, times) = picking.run(&self.remote, tokens, some).await?;
                 Ok::<_, HoldingsError>(blocking(move || parts.deal(found, &times, convert)).await)
             };
             dealt.boxed()
@@ -88,12 +88,12 @@ impl Part {
         let mut outlines = Vec::new();
         for mut span in spans {
             while !span.is_empty() {
-                let asked = Asked { as_of: AsOf { block: span.last(), ..asked.as_of.clone() }, ..asked.clone() };
+                let asked = asked.at(span.last());
                 let cursor = Cursor::first(&asked.as_of, None, span.start, None);
                 let outline = outline(&asked, tokens, &cursor, OUTLINE_ROWS, None).await?;
                 charge(outline.transfer_count() + outline.carried.len())?;
                 span.start = outline.span.end;
-                outlines.push(Outline { balances: HashMap::default(), ..outline });
+                outlines.push(Outline { assets: HashSet::default(), ..outline });
             }
         }
         Ok(Self { definition: asked.definition.clone(), outlines })

@@ -86,7 +86,7 @@ impl Admission {
         let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
         Self {
             funds: brief("questions about funds"),
-            new_funds: turns("questions about funds that are being imported"),
+            new_funds: turns("questions about large funds that are still being summed"),
             wallets: brief("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
@@ -100,7 +100,7 @@ impl Admission {
     fn kind(&self, view: &ledger::State, uri: &axum::http::Uri) -> Kind<'_> {
         let turns_of = |(key, value): (Cow<str>, Cow<str>)| match &*key {
             "wallet" => Some(&self.wallets),
-            "fund" => holdings::is_being_imported(view, &value).then_some(&self.new_funds),
+            "fund" => holdings::is_being_summed(view, &value).then_some(&self.new_funds),
             _ => None,
         };
         match uri.path() {

@@ -1,0 +1,51 @@
+//! Makes sheets, and remembers those of certified blocks.
+
+use crate::sheet::Sheet;
+use crate::tokens::Tokens;
+use crate::{AsOf, Holdings, HoldingsError};
+use accounts::TokenRange;
+use corvid::{Height, Span};
+use holdings_index::cpu::compute;
+use holdings_index::definition::{Definition, Key};
+use holdings_index::order::{Detail, Kinds};
+use ledger::{DecoderVersion, IndexGeneration, TokensVersion};
+use std::sync::Arc;
+use store::Cache;
+
+/// Certified blocks never change, so nothing here is stale for its generation of the index.
+pub type Sheets = Cache<(Key, Height, (TokenRange, Kinds), (TokensVersion, DecoderVersion, IndexGeneration)), Sheet>;
+
+impl Holdings {
+    /// Each definition's balances at the bound, or as much of them as `kinds` give. `tokens` is awaited while they are read.
+    pub(crate) async fn sheets(
+        &self,
+        as_of: &AsOf,
+        definitions: &[Arc<Definition>],
+        (shard, kinds): (TokenRange, Kinds),
+        tokens: impl Future<Output = Result<Tokens, HoldingsError>> + Send,
+    ) -> Result<(Vec<Sheet>, Tokens), HoldingsError> {
+        let (block, versions) = (as_of.block, (as_of.tokens, as_of.decoder, as_of.view.index_generation));
+        // One definition is a look-up, and is kept. Many are a sweep, which would only evict those.
+        let is_kept = definitions.len() == 1 && block < as_of.view.log.watermark_end();
+        let key = is_kept.then(|| (definitions[0].key, block, (shard, kinds), versions));
+        if let Some(known) = key.and_then(|key| self.sheets.get(&key)) {
+            return Ok((vec![known], tokens.await?));
+        }
+        let mut order = as_of.order(definitions.to_vec(), shard, Span::new(0, block + 1), Detail::Net);
+        order.focus.kinds = kinds;
+        let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
+        let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());
+        let make = move || {
+            let each = order.definitions.iter().zip(excerpts);
+            each.map(|(it, excerpts)| Sheet::new(&known, &excerpts, block, !it.has_zero_address(block, block)))
+                .collect()
+        };
+        let sheets: Result<Vec<Sheet>, _> = compute(bytes, shard, make).await;
+        let sheets = sheets?;
+        // One answer of millions of rows must not evict everyone else's.
+        if let Some(key) = key.filter(|_| (sheets[0].bytes() * shard.in_whole()) as u64 <= self.sheets.capacity() / 2) {
+            self.sheets.insert(key, sheets[0].clone());
+        }
+        Ok((sheets, tokens))
+    }
+}
