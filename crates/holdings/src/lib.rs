@@ -35,6 +35,7 @@ pub use corvid::{Asset, TokenId};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
 pub use holdings_index::gather::{Limits, is_being_summed};
+pub use holdings_index::sums::Config as SumsConfig;
 pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject};
 pub use long_work::{LONG_WORK_ROWS, long_work};
 pub use movements::MOVEMENT_BYTES;
