@@ -19,7 +19,7 @@ pub fn classify(error: HoldingsError) -> QueryError {
     let class = match error {
         HoldingsError::UnknownFund { .. } => QueryError::UnknownFund,
         HoldingsError::Invalid(_) => QueryError::Invalid,
-        HoldingsError::Limit(_) | HoldingsError::Crowded => QueryError::Limit,
+        HoldingsError::Limit(_) => QueryError::Limit,
         HoldingsError::NotReady(_) => QueryError::NotReady,
         HoldingsError::Unavailable(_) => QueryError::Unavailable,
         HoldingsError::Busy(_) => QueryError::Busy,
