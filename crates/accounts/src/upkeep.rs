@@ -1,7 +1,249 @@
-//! A worker's part in the index: it writes the legs that it has sealed as runs, builds what is missing, and merges.
+//! A worker's part in the index: what the crate `runs` needs to write the legs that it has sealed, build what is missing,
+//! and merge.
 
-use ledger::Ledger;
+use crate::format::{self, Collector, Files, Malformed};
+use crate::{Family, Fingerprint, ReadError};
+use corvid::{B256, Height, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledger::accounts::{AccountsWork, Measured, Run, Runs};
+use ledger::runs::{Merge, RunChange, RunTask, RunWork, Shape};
+use ledger::{Command, DecoderVersion, Ledger, Segment, State, Task, Work};
+use runs::{Built, Error, MergePolicy, Offer, Spans};
+use segment::{Decoder, Reader};
 use std::sync::Arc;
+use std::time::Duration;
 use store::Store;
 
-pub struct Upkeep;
+/// For each worker core, the memory of the legs that make one run. A second run fills while that is written.
+const RUN_BYTES_PER_CORE: u64 = 128 << 20;
+
+/// A run with fewer legs is one file, however many stores there are. Most such runs are the tip's, and soon merged.
+const LEAST_SHARDED_LEGS: u64 = 1 << 16;
+
+const MERGES: MergePolicy = MergePolicy { large_entries: 4 << 20, growth: 8, urgent_runs: 20 };
+
+/// The inputs that one shard of a merge reads at once.
+const PARTS_AT_ONCE: usize = 8;
+
+/// For the directories of a merge's inputs, each of which serves several of its shards.
+const CACHE_BYTES: u64 = 16 << 20;
+
+/// The settings of a node that gives so many cores to ingest.
+pub fn upkeep_config(workers: usize) -> runs::Config {
+    runs::Config {
+        threads: workers,
+        runs_at_once: 1,
+        run_weight: RUN_BYTES_PER_CORE * workers as u64,
+        longest_wait: Duration::from_secs(20),
+        patience: Duration::from_secs(30),
+        quiet: Duration::from_secs(1),
+        merges: MERGES,
+    }
+}
+
+/// See [`runs::backlog`].
+pub fn backlog(view: &State) -> u64 {
+    runs::backlog::<Upkeep>(view, &MERGES)
+}
+
+pub struct Upkeep {
+    runs: runs::Upkeep<Self>,
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    files: Files,
+}
+
+pub struct Batch {
+    legs: format::Batch,
+    /// Set if it was read from a stored segment.
+    measured: Option<Measured>,
+}
+
+impl Upkeep {
+    /// Starts on the current runtime. Only a node with the worker role runs one.
+    pub fn start(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
+        let (runs, files) =
+            (runs::Upkeep::new(config, ledger.clone(), store.clone()), Files::new(store.clone(), CACHE_BYTES));
+        let upkeep = Arc::new(Self { runs, ledger, store, files });
+        let running = upkeep.clone();
+        tokio::spawn(net::supervisor::restarting("accounts", move || {
+            let upkeep = running.clone();
+            async move { upkeep.runs.run(&upkeep).await }
+        }));
+        upkeep
+    }
+
+    /// Takes the legs of a segment that has just been sealed or decoded, and whose last block has this hash.
+    pub fn offer(&self, legs: format::Batch, last_hash: B256) -> Option<Offer> {
+        let is_wanted = self.ledger.view().accounts.of(legs.family).is_uncovered(legs.span);
+        is_wanted.then(|| self.runs.offer(Batch { legs, measured: None }, last_hash))
+    }
+
+    /// See [`runs::Upkeep::until_room`].
+    pub async fn until_room(&self) {
+        self.runs.until_room().await
+    }
+
+    /// The balances of `span` and the events there that `version` leaves undecoded, with what the whole segment has of each.
+    async fn measure(
+        &self,
+        view: &State,
+        segment: &Segment,
+        span: Span,
+        version: DecoderVersion,
+    ) -> Result<[Batch; 2], Error> {
+        let decoder = Decoder::of(&view.decoders, version).expect("an ABI is validated before it is registered");
+        let collect = async |span| {
+            let transfers = Reader::new(&*self.store, view, segment).transfers(&decoder, span, None).await?;
+            let mut collector = Collector::new(&view.contracts, version);
+            let collecting = move || {
+                collector.add(&transfers);
+                collector.finish(span, None)
+            };
+            Ok::<_, Error>(self.runs.compute(collecting).await)
+        };
+        let (whole, mut outside) = (segment.span(), [Fingerprint::default(); 2]);
+        for rest in [Span::new(whole.start, span.start), Span::new(span.end, whole.end)] {
+            if !rest.is_empty() {
+                outside.iter_mut().zip(collect(rest).await?).for_each(|(sum, batch)| *sum += batch.fingerprint);
+            }
+        }
+        let batch = |legs: format::Batch, outside| {
+            let (inside, generation) = (legs.fingerprint, view.index_generation);
+            Batch { legs, measured: Some(Measured { segment: whole, part: span, inside, outside, generation }) }
+        };
+        let [balances, undecoded] = collect(span).await?;
+        Ok([batch(balances, outside[0]), batch(undecoded, outside[1])])
+    }
+}
+
+impl From<Malformed> for Error {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+impl runs::Batch<Family> for Batch {
+    fn family(&self) -> Family {
+        self.legs.family
+    }
+
+    fn span(&self) -> Span {
+        self.legs.span
+    }
+
+    fn weight(&self) -> u64 {
+        self.legs.bytes()
+    }
+
+    fn claim(&self) -> Span {
+        self.measured.map_or(self.legs.span, |measured| measured.segment)
+    }
+
+    fn is_usable(&self, view: &State) -> bool {
+        let is_provable = |segment: &Arc<Segment>| match self.measured {
+            Some(measured) => measured.segment == segment.span() && measured.generation == view.index_generation,
+            None => self.legs.span.covers(segment.span()) && segment.fingerprint(self.legs.family).is_some(),
+        };
+        view.contracts.includes(self.legs.contracts) && view.log.segments_in(self.legs.span).all(is_provable)
+    }
+}
+
+/// The fewest bits for the shards of a run with so many legs.
+fn least_shard_bits(view: &State, legs: u64) -> u8 {
+    if legs < LEAST_SHARDED_LEGS { 0 } else { runs::owner_bits(view) }
+}
+
+impl runs::Index for Upkeep {
+    type Family = Family;
+    type Checksum = Fingerprint;
+    type Batch = Batch;
+
+    const NAME: &str = "accounts";
+
+    fn families(view: &State) -> Vec<(Family, Height)> {
+        view.families().into_iter().collect()
+    }
+
+    fn runs(view: &State, family: Family) -> &Runs {
+        view.accounts.of(family)
+    }
+
+    fn task(family: Family, task: RunTask) -> Task {
+        Task::Accounts(family, task)
+    }
+
+    fn change(family: Family, change: RunChange) -> Command {
+        Command::Accounts(family, change)
+    }
+
+    fn doubt(_: Family, span: Span) -> Command {
+        Command::DiscardIndex { span, file: None }
+    }
+
+    /// Decoding measures a new version's legs, and brings them.
+    fn must_wait(view: &State, family: Family, segment: &Segment) -> bool {
+        matches!(family, Family::Undecoded(it) if it >= view.decoders.active && !segment.decodings.contains_key(&it))
+    }
+
+    async fn read(
+        &self,
+        view: &State,
+        segment: &Segment,
+        span: Span,
+        families: &[Family],
+    ) -> Result<Vec<Batch>, Error> {
+        let (mut batches, mut lacking) = (Vec::new(), families.to_vec());
+        // Every pass gives the balances too, so they are asked for last.
+        while let Some(&family) = lacking.iter().max() {
+            let version = if let Family::Undecoded(version) = family { version } else { view.decoders.active };
+            for batch in self.measure(view, segment, span, version).await? {
+                if let Some(nth) = lacking.iter().position(|&it| it == batch.legs.family) {
+                    lacking.remove(nth);
+                    batches.push(batch);
+                }
+            }
+        }
+        Ok(batches)
+    }
+
+    fn build(view: &State, Spans(cover): Spans, batches: Vec<Batch>) -> Result<Built, Error> {
+        let measured = Vec::from_iter(batches.iter().filter_map(|batch| batch.measured));
+        let expected: Fingerprint = batches.iter().map(|batch| batch.legs.fingerprint).sum();
+        let (batches, contracts) = (batches.into_iter().map(|batch| batch.legs).collect(), view.contracts.version());
+        let (shape, built) = format::build(batches, least_shard_bits(view, expected.count), &view.contracts)?;
+        let checksum = Some(built.read_back).filter(|&it| it == expected).ok_or(Error::ReadBack)?;
+        let work = move |shards| {
+            let runs = RunWork::Run(Run { cover: cover.clone(), shape, shards, checksum });
+            Work::Accounts(Box::new(AccountsWork { runs, contracts, measured: measured.clone() }))
+        };
+        Ok(Built { shape, shards: (0..).zip(built.files).collect(), work: Box::new(work) })
+    }
+
+    fn merged_shape(view: &State, inputs: &[&Run], shard_bits: u8, _: &MergePolicy) -> Option<Shape> {
+        let files = inputs.iter().flat_map(|run| &run.shards).filter_map(|&id| view.files.get(id));
+        let least = least_shard_bits(view, inputs.iter().map(|run| run.checksum.count).sum());
+        Some(format::shape_for(files.map(|file| file.bytes).sum(), shard_bits.max(least)))
+    }
+
+    async fn merge(&self, view: &State, family: Family, merge: &Merge<Fingerprint>, nth: u32) -> Result<Built, Error> {
+        let (shape, runs) = (merge.shape, view.accounts.of(family));
+        let part = async |input: &Run| {
+            let id = input.shards[nth as usize >> (shape.shard_bits - input.shape.shard_bits)];
+            let part = self.files.part(view.files.get(id).ok_or(Error::Unlisted)?, shape, nth).await;
+            part.map_err(|error| match error == ReadError::Unavailable(Malformed.to_string()) {
+                true => Error::Malformed,
+                false => Error::Unavailable(error.to_string()),
+            })
+        };
+        let reads = Vec::from_iter(merge.inputs.iter().map(|input| part(&runs.by_id[input]).boxed()));
+        let parts: Vec<_> = stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect().boxed().await?;
+        let (dictionary, contracts) = (view.contracts.clone(), view.contracts.version());
+        let built = self.runs.compute(move || format::merge(&parts, shape, nth, &dictionary)).await?;
+        let work = move |files: Vec<_>| {
+            let runs = RunWork::Shard(files[0], built.read_back);
+            Work::Accounts(Box::new(AccountsWork { runs, contracts, measured: Vec::new() }))
+        };
+        Ok(Built { shape, shards: vec![(nth, built.files)], work: Box::new(work) })
+    }
+}

@@ -10,8 +10,8 @@ mod rig;
 use corvid::{B256, Chain, Checkpoint, Height, Span};
 use ed25519_dalek::SigningKey;
 use futures::stream::{self, StreamExt};
-use ledger::{Command, DecoderVersion, Decoding, File, FundsVersion, Genesis, Grant, Ledger, LedgerError, Ownership};
-use ledger::{FileCopy, Segment, Summary, Task, Work, index::SegmentIndex, merkle};
+use ledger::{Command, DecoderVersion, Decoding, File, Genesis, Grant, Ledger, LedgerError, Ownership};
+use ledger::{FileCopy, Segment, Summary, Task, Work, merkle};
 use rig::Cluster;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -57,7 +57,7 @@ fn summary(span: Span) -> Summary {
 async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
     let grant = Grant::acquire(&ledger, None).await?;
     let Task::Range(span) = grant.lease().task else { unreachable!() };
-    let ids @ [records, events, outcomes, index] = std::array::from_fn(|_| grant.next_name());
+    let ids @ [records, events, outcomes] = std::array::from_fn(|_| grant.next_name());
     let nodes = ledger.view().nodes.clone();
     let file = |id| {
         let copy =
@@ -70,9 +70,16 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
             copies: nodes.iter().take(3).map(copy).collect(),
         }
     };
-    let decodings = [(DecoderVersion(0), Decoding { outcomes, decoded: SEGMENT_EVENTS, no_abi: 0, failed: 0 })].into();
-    let index = Some(SegmentIndex { file: index, funds: FundsVersion(0), decoder: DecoderVersion(0) });
-    let segments = vec![Segment { summary: summary(span), records, events, decodings, index }];
+    let decodings =
+        [(DecoderVersion(0), Decoding { outcomes, decoded: SEGMENT_EVENTS, no_abi: 0, failed: 0, legs: None })].into();
+    let segments = vec![Segment {
+        summary: summary(span),
+        records,
+        events,
+        decodings,
+        index: None,
+        legs: Some(Default::default()),
+    }];
     let work = Work::Range { through: span.end, segments, checkpoints: vec![checkpoint(span.end)], gaps: Vec::new() };
     let started = Instant::now();
     grant.commit(ids.map(file).into(), work).await?;

@@ -98,6 +98,8 @@ pub struct Parts {
     pub sizes: Sizes,
     /// It is given the keys of what is sealed, and audited with it.
     pub locator: Option<Arc<Locator>>,
+    /// It is given the legs of what is sealed.
+    pub accounts: Option<Arc<accounts::Upkeep>>,
     /// As in [`Config`].
     pub workers: usize,
     /// As in [`Config`].
@@ -121,6 +123,7 @@ impl Parts {
                 .range_blocks
                 .map_or_else(Sizes::default, |range_blocks| Sizes { range_blocks, ..Sizes::default() }),
             locator: None,
+            accounts: None,
             workers: config.workers,
             watch_checkpoints: config.watch_checkpoints,
         })
@@ -136,10 +139,11 @@ pub struct Ingest {
     decoders: DecoderFactory,
     sizes: Sizes,
     locator: Option<Arc<Locator>>,
+    accounts: Option<Arc<accounts::Upkeep>>,
     workers: usize,
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
-    emitters: holdings_index::SeenEmitters,
+    emitters: accounts::emitters::SeenEmitters,
     candidates: contracts::Candidates,
     /// A node with no tasks leaves the endpoints alone until it first examines a gap.
     tending: std::sync::Once,
@@ -152,7 +156,10 @@ pub fn start(
     store: Arc<dyn Store>,
     locator: Arc<Locator>,
 ) -> io::Result<Arc<Ingest>> {
-    let ingest = Ingest::new(Parts { locator: Some(locator), ..Parts::new(config, ledger, store)? });
+    let start_accounts =
+        || accounts::Upkeep::start(accounts::upkeep_config(config.workers), ledger.clone(), store.clone());
+    let accounts = (config.workers > 0).then(start_accounts);
+    let ingest = Ingest::new(Parts { locator: Some(locator), accounts, ..Parts::new(config, ledger, store)? });
     let running = ingest.clone();
     // Its tasks hand work to each other, so all start again if one stops.
     tokio::spawn(net::supervisor::restarting("ingest", move || {
@@ -167,7 +174,8 @@ pub fn start(
 
 impl Ingest {
     pub fn new(parts: Parts) -> Arc<Self> {
-        let Parts { ledger, store, endpoints, cpu, decoders, sizes, locator, workers, watch_checkpoints } = parts;
+        let Parts { ledger, store, endpoints, cpu, decoders, sizes, locator, accounts, workers, watch_checkpoints } =
+            parts;
         let source = Source::new(endpoints, ledger.clone());
         Arc::new(Self {
             ledger,
@@ -177,6 +185,7 @@ impl Ingest {
             decoders,
             sizes,
             locator,
+            accounts,
             workers,
             watch_checkpoints,
             emitters: Default::default(),

@@ -2,11 +2,15 @@
 
 use crate::reports::{self, Named};
 use crate::{Class, Ingest};
+use accounts::emitters::SeenEmitters;
+use accounts::format::{Batch, Collector};
+use accounts::{Family, Fingerprint};
 use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
 use corvid::{Checkpoint, Span};
-use holdings_index::{Indexer, SeenEmitters};
-use ledger::{ContractsVersion, DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
+use futures::future::OptionFuture;
+use ledger::{ContractsVersion, DecoderVersion, Decoding, File, FileId, Gap, Grant, Segment, State, Summary, Work};
+use runs::Offer;
 use segment::{Decode, Outcomes, SealError, Sealed, Sealer};
 use std::sync::Arc;
 use store::{NewFiles, Priority};
@@ -42,23 +46,30 @@ pub(crate) struct Packed {
     records: Bytes,
     events: Bytes,
     outcomes: Vec<Outcomes>,
-    index: Option<holdings_index::Indexed>,
+    pub legs: Legs,
+}
+
+/// The fingerprints of some blocks' legs. The indexes keep their batches for as long as this lives.
+pub(crate) struct Legs {
+    fingerprints: Vec<(Family, Fingerprint)>,
+    pub offers: Vec<Offer>,
+}
+
+impl Legs {
+    fn of(&self, family: Family) -> Option<Fingerprint> {
+        self.fingerprints.iter().find_map(|&(own, fingerprint)| (own == family).then_some(fingerprint))
+    }
+
+    /// The ledger's entry for `outcomes`, once they are stored in `file`.
+    pub fn decoding(&self, outcomes: &Outcomes, file: FileId) -> Decoding {
+        Decoding { legs: self.of(Family::Undecoded(outcomes.version)), ..outcomes.decoding(file) }
+    }
 }
 
 impl Packed {
-    /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
-    pub fn new(indexer: Indexer, sealed: Sealed, earlier: Option<&SeenEmitters>) -> Self {
-        let Sealed { summary, contracts, records, events, outcomes, transfers, .. } = sealed;
-        let index = indexer.index(summary.span(), outcomes[0].version, &transfers, earlier);
-        // The index is derived data, and a segment without one gets it later.
-        let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
-        Self { summary, contracts, records, events, outcomes, index }
-    }
-
     /// Whether `view` has every contract ID that its files use.
     pub fn is_readable_in(&self, view: &State) -> bool {
-        let has = |version| view.contracts.includes(version);
-        has(self.contracts) && self.index.iter().all(|index| has(index.contracts))
+        view.contracts.includes(self.contracts)
     }
 
     /// Adds its files to `files` under new names.
@@ -68,8 +79,9 @@ impl Packed {
             summary: self.summary.clone(),
             records,
             events,
-            decodings: self.outcomes.iter().map(|it| (it.version, it.decoding(events))).collect(),
-            index: self.index.as_ref().map(|index| index.entry(files.add(&index.bytes))),
+            decodings: self.outcomes.iter().map(|it| (it.version, self.legs.decoding(it, events))).collect(),
+            index: None,
+            legs: self.legs.of(Family::Balances),
         }
     }
 }
@@ -124,14 +136,35 @@ impl Ingest {
                 result => break result?,
             }
         };
-        self.note_sealed(&sealed);
-        Ok(Packed::new(Indexer::new(&view), sealed, None))
+        let collector = Collector::new(&view.contracts, sealed.outcomes[0].version);
+        Ok(self.index(sealed, collector, None))
     }
 
-    /// Gives its keys to the locator, and counts the contracts that have no ID. Pure CPU.
-    pub(crate) fn note_sealed(&self, sealed: &Sealed) {
-        self.candidates.note(&self.ledger.view(), &sealed.unlisted);
-        self.locator.iter().for_each(|locator| locator.offer(&sealed.summary, &sealed.keys));
+    /// Gives a segment's keys and legs to the indexes, and counts the contracts that have no ID. Pure CPU.
+    ///
+    /// `collector` has had the transfers that `sealed` lacks. Only a signed segment may come with `seen`.
+    pub(crate) fn index(&self, sealed: Sealed, mut collector: Collector, seen: Option<&SeenEmitters>) -> Packed {
+        let Sealed { summary, contracts, records, events, outcomes, transfers, unlisted, keys } = sealed;
+        self.candidates.note(&self.ledger.view(), &unlisted);
+        collector.add(&transfers);
+        let mut legs = self.offer_legs(&summary, collector.finish(summary.span(), seen));
+        legs.offers.extend(self.locator.as_ref().and_then(|locator| locator.offer(&summary, &keys)));
+        Packed { summary, contracts, records, events, outcomes, legs }
+    }
+
+    pub(crate) fn offer_legs(&self, summary: &Summary, batches: impl IntoIterator<Item = Batch>) -> Legs {
+        let mut legs = Legs { fingerprints: Vec::new(), offers: Vec::new() };
+        for batch in batches {
+            legs.fingerprints.push((batch.family, batch.fingerprint));
+            legs.offers.extend(self.accounts.as_ref().and_then(|accounts| accounts.offer(batch, summary.last_hash)));
+        }
+        legs
+    }
+
+    /// Waits until the indexes have the memory for more of what is sealed.
+    pub(crate) async fn until_indexes_have_room(&self) {
+        OptionFuture::from(self.locator.as_ref().map(|locator| locator.until_room())).await;
+        OptionFuture::from(self.accounts.as_ref().map(|accounts| accounts.until_room())).await;
     }
 
     /// Packs each run as one segment. If that fails, it packs every `unit` blocks apart, and reports those that fail.

@@ -103,7 +103,7 @@ impl State {
 
     /// Whether the archive has all that is needed to read `segment`.
     pub fn is_archived(&self, segment: &Segment) -> bool {
-        segment.history_files().all(|id| self.files.get(id).is_some_and(|file| file.archive_copy().is_some()))
+        segment.files().all(|id| self.files.get(id).is_some_and(|file| file.archive_copy().is_some()))
     }
 
     /// The first block below W with a file that a store has yet to upload. One that no store has is a gap instead.
@@ -111,7 +111,7 @@ impl State {
         let is_owed = |id| self.files.get(id).is_some_and(|it| it.archive_copy().is_none() && !it.copies.is_empty());
         let end = if self.record.has_begun() { self.log.watermark_end() } else { 0 };
         let mut segments = self.log.segments_in(Span::new(self.record.uploaded_to, end));
-        segments.find(|segment| segment.history_files().any(is_owed)).map(|segment| segment.span().start)
+        segments.find(|segment| segment.files().any(is_owed)).map(|segment| segment.span().start)
     }
 
     /// Whether W must stay, since the archive lacks earlier files or may have lost some.
@@ -144,7 +144,7 @@ impl State {
         let above = self.log.segments.range(end..).flat_map(|(_, segment)| segment.files());
         let older = waiting.relative_complement(above.collect());
         let suspects = (!older.is_empty()).then(|| self.log.segments.range(..end)).into_iter().flatten();
-        suspects.filter(|(_, it)| it.history_files().any(|id| older.contains(&id))).map(|(_, it)| it.span().len()).sum()
+        suspects.filter(|(_, it)| it.files().any(|id| older.contains(&id))).map(|(_, it)| it.span().len()).sum()
     }
 
     /// Whether the files that `task` commits must be in the archive already, since they stand in for some that are.

@@ -1,7 +1,9 @@
 //! Everything that can be asked of the ledger, and everything that it can answer.
 
-use crate::index::IndexWork;
-use crate::locator::{LocatorChange, LocatorWork};
+use crate::accounts::{AccountsWork, Family};
+use crate::locator::Checksum;
+use crate::runs::{RunChange, RunWork};
+use crate::stored::holdings_index::IndexWork;
 use crate::{
     Abi, Access, AdminChange, Conflict, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId,
     Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Numberings, Ownership, Revision, Segment,
@@ -89,7 +91,7 @@ pub enum Command {
     },
 
     /// Discarding a run starts the next [`crate::IndexGeneration`], since sums may have been made by way of it.
-    Locator(LocatorChange),
+    Locator(RunChange),
 
     /// Divides pending ranges at those of these heights that are checkpoint borders inside one.
     Split(Vec<Height>),
@@ -99,8 +101,8 @@ pub enum Command {
         incarnation: Incarnation,
         copies: Vec<(FileId, CopyName)>,
     },
-    /// An auditor's word that the index may be wrong for these blocks. Drops `file` if a segment there still has it as
-    /// its own, and every rollup that reaches them, made or in the making. Starts the next [`crate::IndexGeneration`].
+    /// An auditor's word that the index by account may be wrong for these blocks. Drops every run that reaches them, and
+    /// all that was made from those. If a segment there has its events in `file`, its fingerprints are forgotten too.
     DiscardIndex {
         span: Span,
         file: Option<FileId>,
@@ -130,6 +132,8 @@ pub enum Command {
     /// A leader appends this under the ID of a request that has missed its deadline. If that request was applied in time,
     /// its result stands.
     Refuse(Refusal),
+    /// What it discards is taken to be lost. For a run that may be wrong there is [`Command::DiscardIndex`].
+    Accounts(Family, RunChange),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -225,6 +229,7 @@ pub enum Work {
     Rewrite(Vec<Segment>),
     /// New outcomes, each under its segment's first block.
     Decode(Vec<(Height, Decoding)>),
+    /// Only logs of 0.6.0 and earlier have it.
     Index(IndexWork),
     /// A copy is dropped only if the file keeps enough on nodes that are up.
     Copy {
@@ -232,9 +237,10 @@ pub enum Work {
         dropped: Vec<(FileId, NodeName)>,
     },
     QueryLog(Box<crate::query_log::Change>),
-    Locate(LocatorWork),
+    Locate(RunWork<Checksum>),
     /// Copies of listed files that are now in the archive.
     Upload(Vec<(FileId, crate::ArchiveCopy)>),
+    Accounts(Box<AccountsWork>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -283,6 +289,9 @@ pub enum Refusal {
     /// Ask for less, or remove something first.
     #[error("nothing was changed: a cluster may hold {0}")]
     Full(String),
+    /// Either side may be wrong, and only an audit can tell which.
+    #[error("the legs of blocks {0} do not add up to the fingerprints that the ledger has for them")]
+    Unbalanced(Span),
 }
 
 impl Refusal {

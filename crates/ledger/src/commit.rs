@@ -1,5 +1,6 @@
 //! The one way in which data comes to exist: a commit under a live lease.
 
+use crate::accounts::{Family, carry_fingerprints};
 use crate::command::require;
 use crate::merkle::CompactRange;
 use crate::segment::files_of;
@@ -14,11 +15,12 @@ impl Work {
     fn files(&self) -> Vec<FileId> {
         match self {
             Work::Range { segments, .. } | Work::Tip { segments, .. } | Work::Rewrite(segments) => {
-                segments.iter().flat_map(Segment::files).collect()
+                segments.iter().flat_map(Segment::listed_files).collect()
             }
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(work) => work.files(),
             Work::Locate(work) => work.files(),
+            Work::Accounts(work) => work.runs.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
@@ -57,6 +59,7 @@ impl State {
                 self.index.commit(&task, work, &mut self.log, &mut self.left_out)?
             }
             (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
+            (Task::Accounts(family, task), Work::Accounts(work)) => self.commit_accounts(family, task, *work)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
@@ -201,7 +204,7 @@ impl State {
         self.commit_rewrite(span, segments)
     }
 
-    fn commit_rewrite(&mut self, span: Span, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
+    fn commit_rewrite(&mut self, span: Span, mut segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
         require!(linked_span(&segments)? == span, "the rewrite does not cover {span}");
         let is_same = leaves(span, self.log.segments_in(span).map(Arc::as_ref)) == leaves(span, &segments);
         require!(is_same, "the rewrite of {span} holds other blocks");
@@ -215,6 +218,7 @@ impl State {
             |border| span.start < border && border < span.end && segments.iter().all(|s| s.span().end != border);
         require!(!self.watermark_borders().any(crosses), "the rewrite of {span} crosses W");
         let replaced = self.log.remove_segments(span);
+        carry_fingerprints(span, &replaced, &mut segments)?;
         segments.into_iter().try_for_each(|segment| self.log.insert_segment(segment))?;
         self.collect_outcomes_again(span);
         Ok(files_of(&replaced))
@@ -227,9 +231,14 @@ impl State {
         decodings: Vec<(Height, Decoding)>,
     ) -> Result<Vec<FileId>, Refusal> {
         let mut replaced = Vec::new();
-        for (start, decoding) in decodings {
+        for (start, mut decoding) in decodings {
             let segment = self.log.segments.get_mut(&start).filter(|_| span.contains(start)).ok_or(Refusal::Taken)?;
             require!(decoding.events() == segment.summary.stored_events, "the outcomes at {start} miss some events");
+            let before = segment.fingerprint(Family::Undecoded(version));
+            if before.zip(decoding.legs).is_some_and(|(before, after)| before != after) {
+                return Err(Refusal::Unbalanced(segment.span()));
+            }
+            decoding.legs = decoding.legs.or(before);
             let old = Arc::make_mut(segment).decodings.insert(version, decoding);
             replaced.extend(old.and_then(|old| segment.own_file_of(&old)));
         }

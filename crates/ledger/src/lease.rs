@@ -1,7 +1,8 @@
 //! Who may write what. Every grant has a new epoch, and only a live epoch can commit.
 
 use crate::command::require;
-use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, index::IndexTask, locator::LocatorTask};
+use crate::stored::holdings_index::IndexTask;
+use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, accounts::Family, runs::RunTask};
 use corvid::Span;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -16,12 +17,14 @@ pub enum Task {
     Rewrite(Span),
     /// Add a decoder version's outcomes to the settled segments of exactly this span.
     Decode(DecoderVersion, Span),
+    /// Only logs of 0.6.0 and earlier have it.
     Index(IndexTask),
     /// Add and drop copies of listed files, or upload them to the archive. Any number of nodes may at once.
     Copy,
     /// Add to the query log. Any number of nodes may at once.
     Archive,
-    Locate(LocatorTask),
+    Locate(RunTask),
+    Accounts(Family, RunTask),
 }
 
 impl Task {
@@ -30,7 +33,7 @@ impl Task {
             (Task::Tip, Task::Tip) => true,
             (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
             (Task::Index(a), Task::Index(b)) => a.excludes(b),
-            (Task::Locate(a @ LocatorTask::Shard(..)), Task::Locate(b)) => a == b,
+            (Task::Locate(RunTask::Shard(..)) | Task::Accounts(_, RunTask::Shard(..)), _) => self == other,
             _ => false,
         }
     }

@@ -60,7 +60,6 @@ impl State {
     }
 
     /// The worst loss among the files that answers need: the records, the events and the active decoder's outcomes.
-    /// The holdings index is not among them, since the events can stand in for it.
     pub fn segment_loss(&self, segment: &Segment) -> Option<Loss> {
         self.needed_files(segment).filter_map(|id| self.file_loss(id)).max()
     }

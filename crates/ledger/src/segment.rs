@@ -1,6 +1,8 @@
 //! What the ledger knows of a stored span of blocks.
 
-use crate::{DecoderVersion, FileId, index::SegmentIndex, merkle, merkle::CompactRange};
+use crate::accounts::Fingerprint;
+use crate::stored::holdings_index::SegmentIndex;
+use crate::{DecoderVersion, FileId, merkle, merkle::CompactRange};
 use corvid::{B256, Header, Height, Millis, Span};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -16,8 +18,12 @@ pub struct Segment {
     pub events: FileId,
     /// One entry for each decoder version that has passed the anti-join on these events.
     pub decodings: BTreeMap<DecoderVersion, Decoding>,
-    /// The segment's part of the holdings index.
+    /// Only 0.6.0 and earlier wrote one, and the upgrade drops it.
     pub index: Option<SegmentIndex>,
+    /// Of its legs that no decoder changes. If sealing did not measure them, the first run over the segment does.
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub legs: Option<Fingerprint>,
 }
 
 impl Segment {
@@ -31,13 +37,13 @@ impl Segment {
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileId> + '_ {
-        self.history_files().chain(self.index.iter().flat_map(SegmentIndex::files))
-    }
-
-    /// All but its part of the holdings index.
-    pub fn history_files(&self) -> impl Iterator<Item = FileId> + '_ {
         let outcomes = self.decodings.values().filter_map(|decoding| self.own_file_of(decoding));
         [self.records, self.events].into_iter().chain(outcomes)
+    }
+
+    /// Those and the file that it has in an old log's index.
+    pub(crate) fn listed_files(&self) -> impl Iterator<Item = FileId> + '_ {
+        self.files().chain(self.index.as_ref().map(|index| index.file))
     }
 }
 
@@ -49,6 +55,10 @@ pub struct Decoding {
     pub decoded: u64,
     pub no_abi: u64,
     pub failed: u64,
+    /// Of the legs of the events that it leaves undecoded. See [`Segment::legs`].
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub legs: Option<Fingerprint>,
 }
 
 impl Decoding {
@@ -142,5 +152,5 @@ impl Summary {
 }
 
 pub(crate) fn files_of(segments: &[Arc<Segment>]) -> Vec<FileId> {
-    segments.iter().flat_map(|segment| segment.files()).collect()
+    segments.iter().flat_map(|segment| segment.listed_files()).collect()
 }

@@ -2,18 +2,18 @@
 
 use crate::admin_change::LastChanges;
 use crate::command::{GenesisPart, require};
-use crate::index::{Index, LeftOut};
 use crate::locator::Runs;
 use crate::query_log::{Loss, QueryLog};
 use crate::removal::FormerHolders;
 use crate::restore::Awaited;
 use crate::stored::Rules;
+use crate::stored::holdings_index::{Index, LeftOut};
 use crate::{
-    AcceptedLosses, Access, Command, DecoderVersion, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds,
-    Genesis, IndexGeneration, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
-    Refusal, Request, Revision, Salvage, Task, Tokens, Watermark, Work,
+    AcceptedLosses, Access, Command, DecoderVersion, Decoders, Epoch, File, FileCopy, Files, Forks, Funds, Genesis,
+    IndexGeneration, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording, Refusal,
+    Request, Revision, Salvage, Task, Tokens, Watermark, Work,
 };
-use corvid::{B256, CHECKPOINT_INTERVAL, Chain, ChainKind, Checkpoint, Height, Span};
+use corvid::{B256, CHECKPOINT_INTERVAL, Chain, ChainKind, Checkpoint, Height};
 use imbl::{OrdMap, Vector};
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -42,7 +42,8 @@ pub struct State {
     pub leases: Leases,
     pub files: Files,
     pub nodes: Nodes,
-    pub index: Index,
+    /// It is empty after the upgrade from 0.6.0, as is `left_out`.
+    pub(crate) index: Index,
     pub locator: Runs,
     pub funds: Funds,
     pub tokens: Tokens,
@@ -65,7 +66,7 @@ pub struct State {
     /// See [`Genesis::restored`].
     pub restored: Option<Timestamp>,
     pub(crate) awaited: Awaited,
-    pub left_out: LeftOut,
+    pub(crate) left_out: LeftOut,
     pub(crate) numberings: Numberings,
     pub accepted_losses: AcceptedLosses,
     /// Those of the request that is being applied, or else of the last one.
@@ -128,6 +129,9 @@ impl State {
             Ok(_) => {
                 change_id.into_iter().for_each(|change| next.note_receipt(change, self));
                 next.advance();
+                if next.decoders.wanted() != self.decoders.wanted() {
+                    next.drop_unused_families();
+                }
                 assert!(next.log.watermark_end() >= self.log.watermark_end(), "W must never move back");
                 if next.log.conflict != self.log.conflict {
                     next.await_record(id);
@@ -264,7 +268,10 @@ impl State {
             }
             Command::DiscardIndex { span, file } => {
                 require!(!span.is_empty(), "{span} has no blocks");
-                self.discard_index(span, |own| Some(own) == file);
+                match self.rules.indexes_by_account() {
+                    true => self.doubt_index(span, file),
+                    false => self.discard_holdings_index(span, |own| Some(own) == file),
+                }
             }
             Command::Locator(change) => {
                 let dropped = self.locator.change(change, self.revision)?;
@@ -273,6 +280,7 @@ impl State {
                 }
                 self.files.unlist(dropped, self.revision);
             }
+            Command::Accounts(family, change) => self.change_runs(family, change)?,
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
             Command::RemoveFund(name) => return Ok(Outcome::Funds(self.funds.remove(&name))),
             Command::StageFunds(part) => self.staging.add(part, self.revision, self.funds.version)?,
@@ -417,7 +425,9 @@ impl State {
             Task::Tip => self.log.settled_tip().is_some_and(|newest| !self.leaves_tip_behind(newest)),
             Task::Rewrite(span) | Task::Decode(_, span) => self.log.is_settled_run(*span),
             Task::Locate(task) => self.locator.needs(*task),
-            Task::Index(_) | Task::Copy | Task::Archive => true,
+            Task::Accounts(family, task) => self.is_indexed(*family) && self.accounts.of(*family).needs(*task),
+            Task::Index(_) => !self.rules.indexes_by_account(),
+            Task::Copy | Task::Archive => true,
         };
         if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }
     }
@@ -436,12 +446,5 @@ impl State {
     pub(crate) fn revoke_where(&mut self, is_ended: impl Fn(&Lease) -> bool) {
         let ended: Vec<Epoch> = self.leases.iter().filter(|lease| is_ended(lease)).map(|lease| lease.epoch).collect();
         ended.into_iter().for_each(|epoch| self.revoke(epoch));
-    }
-
-    pub(crate) fn discard_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
-        self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
-        let dropped = self.index.discard(span, is_doubted, &mut self.log);
-        self.files.unlist(dropped, self.revision);
-        self.index_generation = self.index_generation.next();
     }
 }

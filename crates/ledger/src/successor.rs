@@ -1,6 +1,5 @@
 //! The first state of a cluster that is restored from another's record.
 
-use crate::locator::LocatorChange;
 use crate::restore::Awaited;
 use crate::segment::files_of;
 use crate::{Conflict, FileId, Generation, Genesis, Mark, Refusal, Revision, Segment, State};
@@ -16,13 +15,13 @@ impl State {
         let mut next = self.without_nodes();
         let resolved = self.log.conflict.filter(|_| genesis.conflict.is_none());
         if let Some(dispute) = resolved {
-            next.go_back_to(genesis.issued)?;
+            next.go_back_to(genesis.issued);
             next.resolved_disputes.insert(self.revision.next(), dispute.lower.height);
         }
         if self.chain != Some(genesis.chain) {
-            next.go_back_to(None)?;
+            next.go_back_to(None);
         }
-        next.drop_unarchived()?;
+        next.drop_unarchived();
         next.revision = self.revision.next();
         next.record.generation = Generation { number: self.record.generation.number + 1, id };
         next.record.head = Mark { number: entry, revision: next.revision, lineage: next.lineage };
@@ -65,6 +64,7 @@ impl State {
     fn without_nodes(&self) -> Self {
         let mut next = self.clone();
         next.revoke_where(|_| true);
+        next.drop_holdings_index();
         let mut unsettled = next.log.roll_back(next.log.frontier);
         unsettled.extend(self.salvage.segments_in(Span::new(0, Height::MAX)).cloned());
         next.files.unlist(files_of(&unsettled), self.revision);
@@ -122,12 +122,12 @@ impl State {
     }
 
     /// Ends the log at `last`. W can stand only between two segments, so backfill stores the blocks from there to `last` again.
-    fn go_back_to(&mut self, last: Option<Checkpoint>) -> Result<(), Refusal> {
+    fn go_back_to(&mut self, last: Option<Checkpoint>) {
         let limit = last.map_or(0, |last| last.end()).min(self.log.watermark_end());
         self.log.watermark = None;
         self.log.watermark = self.log.next_watermark(self.decoders.active, limit, |_| true);
         let end = self.log.watermark_end();
-        let (needed, taken) = (self.above_watermark_through(last), self.take_blocks(Span::new(end, Height::MAX))?);
+        let (needed, taken) = (self.above_watermark_through(last), self.take_blocks(Span::new(end, Height::MAX)));
         let (kept, dropped): (Vec<_>, Vec<_>) =
             taken.into_iter().partition(|it| it.span().start < limit && self.is_archived(it));
         self.files.unlist(files_of(&dropped), self.revision);
@@ -145,32 +145,30 @@ impl State {
         for reached in [&mut log.history_end, &mut self.decoders.newest_decoded_to, &mut self.outcomes_collected_to] {
             *reached = end.min(*reached);
         }
-        Ok(())
     }
 
     /// What the archive did not have yet is work to do, and no loss. Blocks below W stay, as a gap.
-    fn drop_unarchived(&mut self) -> Result<(), Refusal> {
+    fn drop_unarchived(&mut self) {
         let above = Vec::from_iter(self.log.segments.range(self.log.watermark_end()..).map(|(_, it)| it.clone()));
         for run in above.split_inclusive(|segment| ends_on_checkpoint(segment.span().end)) {
             if !run.iter().all(|segment| self.is_archived(segment)) {
                 let span = Span::new(run[0].span().start, run[run.len() - 1].span().end);
-                let dropped = self.take_blocks(span)?;
+                let dropped = self.take_blocks(span);
                 self.files.unlist(files_of(&dropped), self.revision);
                 self.log.make_pending(span, false);
             }
         }
         let absent = self.inventory().unarchived;
         let is_absent = |id: FileId| absent.contains(&id);
-        let dropped = [self.index.drop_files(is_absent, &mut self.log), self.locator.drop_files(is_absent)];
+        let dropped = [self.accounts.drop_files(is_absent), self.locator.drop_files(is_absent)];
         self.files.unlist(dropped.concat(), self.revision);
-        Ok(())
     }
 
     /// Takes whole segments off the log, with every index that has them. Their own files stay listed.
-    fn take_blocks(&mut self, span: Span) -> Result<Vec<Arc<Segment>>, Refusal> {
-        self.discard_index(span, |_| true);
-        let runs = self.locator.change(LocatorChange::Discard(span), self.revision)?;
+    fn take_blocks(&mut self, span: Span) -> Vec<Arc<Segment>> {
+        self.discard_index(span);
+        let runs = self.locator.discard_over(span);
         self.files.unlist(runs, self.revision);
-        Ok(self.log.remove_segments(span))
+        self.log.remove_segments(span)
     }
 }

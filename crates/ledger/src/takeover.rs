@@ -1,12 +1,13 @@
 //! When a new decoder version takes over, and what becomes of the files of those before it.
 
+use crate::accounts::Family;
 use crate::stored::Rules;
-use crate::{DecoderVersion, FundsVersion, Segment, State};
+use crate::{DecoderVersion, Segment, State};
 use corvid::{Height, Span};
 use std::sync::Arc;
 
-/// A takeover waits until the holdings index has counted all but this many certified events under the new version.
-/// Questions read the rest from the stored events, for the moment until they are counted too.
+/// A takeover waits until the new version's runs cover all but this many certified events.
+/// Questions read the rest from the stored events, for the moment until they are covered too.
 const UNCOUNTED_EVENTS: u64 = 1 << 17;
 
 /// The segments that one command looks through for superseded outcomes, so that no command takes long.
@@ -57,24 +58,19 @@ impl State {
             let building = self.building_decoder();
             (self.decoders.active, self.outcomes_collected_to) = (version, 0);
             self.restart_decoding_unless(building);
-            let superseded = self.index.patches.remove(|patch| patch.series.recount.is_some_and(|it| it < version));
-            self.files.unlist(superseded, self.revision);
+            self.drop_recounts_before(version);
         }
     }
 
+    /// Blocks that the active version's runs lack are read from their events under either, and do not count.
     fn is_counted(&self, decoder: DecoderVersion) -> bool {
-        let (mut block, mut uncounted) = (0, 0);
-        while block < self.log.watermark_end() && uncounted <= UNCOUNTED_EVENTS {
-            if let Some(patch) = self.index.patches.at(Some(decoder), FundsVersion(0), block) {
-                block = patch.span().end;
-                continue;
-            }
-            let segment = self.log.segment_at(block).expect("certified blocks are stored");
-            // One with no file of the index is read from its events under any version.
-            uncounted += segment.index.as_ref().map_or(0, |_| segment.summary.stored_events);
-            block = segment.span().end;
+        if !self.rules.indexes_by_account() {
+            return self.is_recounted(decoder, UNCOUNTED_EVENTS);
         }
-        uncounted <= UNCOUNTED_EVENTS
+        let [active, new] = [self.decoders.active, decoder].map(|it| self.accounts.of(Family::Undecoded(it)));
+        let lacking = new.uncovered(Span::new(0, self.log.watermark_end())).flat_map(|hole| self.log.segments_in(hole));
+        let mut uncounted = lacking.filter(|it| !active.is_uncovered(it.span())).map(|it| it.summary.stored_events);
+        uncounted.try_fold(UNCOUNTED_EVENTS, u64::checked_sub).is_some()
     }
 
     /// Drops the next few outcome files of versions before the active one. A question that names one decodes as it reads.

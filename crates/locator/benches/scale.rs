@@ -153,7 +153,8 @@ async fn main() {
             let disk = Disk(files.clone(), ledger.clone());
             let stored = disk.put(names.map(|name| (name, Bytes::new())).into(), Priority::Bulk).await.unwrap();
             let decodings = [(decoder.version(), sealed.outcomes[0].decoding(events))].into();
-            let segments = vec![Segment { summary: sealed.summary.clone(), records, events, decodings, index: None }];
+            let segments =
+                vec![Segment { summary: sealed.summary.clone(), records, events, decodings, index: None, legs: None }];
             let work = Work::Range {
                 through: span.end,
                 segments,

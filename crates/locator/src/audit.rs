@@ -36,7 +36,7 @@ impl Locator {
         let (span, pages) = (Span::new(first.span.start, last.span.end), std::sync::Arc::new(pages));
         for run in view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty() && !is_lost(view, run)) {
             let (pages, entries) = (pages.clone(), run.checksum.entries.count);
-            let sample = self.compute(move || sample(&pages, entries)).await;
+            let sample = self.upkeep.compute(move || sample(&pages, entries)).await;
             match self.audit_run(view, run, &sample).await {
                 Err(AuditError::Unchecked(Error::Malformed)) => return Err(AuditError::Missed(span)),
                 result => result?,
@@ -58,7 +58,7 @@ impl Locator {
             entries.extend(probing.await.map_err(AuditError::Unchecked)?);
         }
         let most = if run.shape.pages <= SMALL_RUN_PAGES { usize::MAX } else { MOST_PAGES };
-        let (entries, pages) = self.compute(move || with_pages(entries, most)).await;
+        let (entries, pages) = self.upkeep.compute(move || with_pages(entries, most)).await;
         let spans = self.files.spans(view, run, near, &pages).await.map_err(AuditError::Unchecked)?;
         let is_missed = move |&(key, page): &(Entry, Span)| {
             let rest = &entries[entries.partition_point(|&entry| entry < key)..];
@@ -66,7 +66,7 @@ impl Locator {
             let leads_there = |&entry: &Entry| spans[pages.partition_point(|&it| it < page_of(entry))].overlaps(page);
             found.len() <= most && !found.iter().any(leads_there)
         };
-        let missed = self.compute(move || sample.into_iter().find(is_missed)).await;
+        let missed = self.upkeep.compute(move || sample.into_iter().find(is_missed)).await;
         missed.map_or(Ok(()), |(_, page)| Err(AuditError::Missed(page)))
     }
 }

@@ -1,10 +1,11 @@
 //! Keys in memory, on their way into a run.
 
 use crate::format::{self, Entry, Layout, PAGE_BITS, key_of, prefix};
-use crate::{Error, Spans, overlap};
+use crate::{Error, overlap};
 use bytes::Bytes;
 use corvid::Span;
 use ledger::locator::{Checksum, Shape};
+use ledger::runs::Summed;
 use segment::PageKeys;
 
 /// Keys are dealt by this many first bits, so that each tile of a run can be sorted within the cache.
@@ -80,7 +81,6 @@ impl Group {
 
 /// A run whose bytes have been read back and found to hold exactly its batches.
 pub struct Built {
-    pub cover: Spans,
     pub shape: Shape,
     pub checksum: Checksum,
     pub shards: Vec<Bytes>,
@@ -115,6 +115,5 @@ pub fn build(batches: Vec<Batch>, shard_bits: u8) -> Result<Built, Error> {
         found.add_shard(format::read_back(layout, pages, &bytes).map_err(|_| Error::ReadBack)?);
         shards.push(bytes);
     }
-    let cover = Spans::union(batches.into_iter().map(|batch| batch.span).collect());
-    if found == checksum { Ok(Built { cover, shape, checksum, shards }) } else { Err(Error::ReadBack) }
+    if found == checksum { Ok(Built { shape, checksum, shards }) } else { Err(Error::ReadBack) }
 }

@@ -3,7 +3,8 @@
 use crate::row::{self, BUCKET_BITS, Widths};
 use bytes::Bytes;
 use corvid::Span;
-use ledger::locator::{Checksum, NUMBER_BITS, Shape, Tally};
+use ledger::locator::{Checksum, Shape, Tally};
+use ledger::runs::NUMBER_BITS;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -92,11 +93,6 @@ impl Layout {
 
     pub fn shards_in_partition(self) -> u32 {
         1 << self.shape.shard_bits.saturating_sub(PARTITION_BITS)
-    }
-
-    /// The first key of the range that it starts in, if ranges go by the first `bits` of their keys.
-    pub fn start_of_range(self, bits: u8) -> Entry {
-        u64::from(self.shard) << 32 << (32 - self.shape.shard_bits) & !(u64::MAX >> bits)
     }
 
     /// The bits of a key that name its row.

@@ -8,8 +8,8 @@ use crate::read::{Shard, by_shard};
 use crate::{AuditError, Error, Locator, Spans, overlap};
 use chain::VerifiedBlock;
 use corvid::Span;
-use ledger::locator::{Run, RunId};
 use ledger::{Segment, State};
+use ledger::{locator::Run, runs::RunId};
 use segment::{Decoder, PageKeys, Reader};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,7 +51,7 @@ impl Locator {
                             let read = || Reader::new(&*self.files.store, view, segment).blocks();
                             let (blocks, _) = blocks.get_or_try_init(read).await.map_err(unavailable)?;
                             let own = blocks.iter().filter(|it| page.contains(it.header.height)).cloned().collect();
-                            self.compute(move || keys_of(own)).await?
+                            self.upkeep.compute(move || keys_of(own)).await?
                         }
                     };
                     if due.iter().fold(0u64, |sum, &key| sum.wrapping_add(format::hash_key(key))) != sum {
@@ -86,7 +86,7 @@ impl Locator {
             let shard = Shard::of(view, run, survey.rows_read >> shape.row_bits)?;
             let numbers = survey.rows_read..shard.layout.rows().end.min(survey.rows_read + ROWS_AT_ONCE);
             let rows = store::in_background(self.files.rows(shard, numbers.clone())).await?;
-            let adding = self.compute(move || {
+            let adding = self.upkeep.compute(move || {
                 let mut entries = Vec::new();
                 numbers.clone().try_for_each(|row| rows.read(row, &mut entries))?;
                 if entries.iter().any(|&entry| page_of(entry) >= shape.pages) {
@@ -120,7 +120,7 @@ impl Locator {
     }
 
     async fn has_all(&self, view: &State, run: &Run, mut entries: Vec<Entry>) -> Result<bool, Error> {
-        let sorting = self.compute(move || {
+        let sorting = self.upkeep.compute(move || {
             entries.sort_unstable();
             entries
         });
@@ -129,7 +129,7 @@ impl Locator {
             keys.dedup();
             let mut found = self.files.probe(Shard::of(view, run, shard)?, &keys, usize::MAX).await?;
             let entries = entries.to_vec();
-            let are_found = self.compute(move || {
+            let are_found = self.upkeep.compute(move || {
                 found.sort_unstable();
                 entries.iter().all(|entry| found.binary_search(entry).is_ok())
             });

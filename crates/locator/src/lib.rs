@@ -1,19 +1,16 @@
 //! Says on which pages an address, a contract or a transaction may be. `docs/internals/locator.md` has the design.
 //!
-//! It may name too many blocks, and never too few. A worker's `intake` turns the keys of what it sealed into runs, and
-//! `upkeep` does what the `schedule` finds to be owed: runs for what was missed, and each `merge`. A `look_up` probes them.
+//! It may name too many blocks, and never too few. The crate `runs` has each `batch` of a worker's keys written as a run,
+//! and each `merge` made, by way of `upkeep`. A `look_up` probes them.
 
 mod audit;
 mod batch;
 mod format;
 mod full_audit;
-mod intake;
 mod look_up;
 mod merge;
 mod read;
 mod row;
-mod schedule;
-mod spans;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -21,18 +18,14 @@ mod upkeep;
 pub use audit::AuditError;
 pub use batch::{Batch, Built, build};
 pub use look_up::Located;
-pub use schedule::{backlog, holes};
-pub use spans::{Spans, overlap};
+pub use runs::{Error, Spans, overlap};
+pub use upkeep::backlog;
 
-use ledger::{Ledger, LedgerError};
-use serde::{Deserialize, Serialize};
+use ledger::Ledger;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
 use tokio::runtime::Handle;
-
-/// Building and merging share the cores evenly with backfill, and give way to everything that someone waits for.
-const NICENESS: i32 = 10;
 
 /// A merge is in no hurry to go round a silent holder.
 const MERGE_SILENCE_FACTOR: u32 = 20;
@@ -74,54 +67,9 @@ impl Default for Config {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    #[error("{0}")]
-    Unavailable(String),
-    #[error("a file of the locator is not listed here")]
-    Unlisted,
-    #[error("a file of the locator is malformed")]
-    Malformed,
-    #[error("a run of the locator does not read back as it was written")]
-    ReadBack,
-    /// Someone else has done the work, or may.
-    #[error("the work is taken or no longer needed")]
-    Taken,
-}
-
 impl From<format::Malformed> for Error {
     fn from(_: format::Malformed) -> Self {
         Self::Malformed
-    }
-}
-
-impl From<store::StoreError> for Error {
-    fn from(error: store::StoreError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-impl From<store::Unpublished> for Error {
-    fn from(error: store::Unpublished) -> Self {
-        match error {
-            store::Unpublished::Store(error) => error.into(),
-            store::Unpublished::Ledger(error) => error.into(),
-        }
-    }
-}
-
-impl From<LedgerError> for Error {
-    fn from(error: LedgerError) -> Self {
-        match error {
-            LedgerError::Refused(ledger::Refusal::Taken) => Self::Taken,
-            other => Self::Unavailable(other.to_string()),
-        }
-    }
-}
-
-impl store::RemoteError for Error {
-    fn is_final(&self) -> bool {
-        *self == Self::Malformed
     }
 }
 
@@ -133,11 +81,10 @@ pub struct Locator {
     files: read::Files,
     answers: look_up::Answers,
     long_probes: Arc<tokio::sync::Semaphore>,
-    intake: intake::Intake,
+    upkeep: runs::Upkeep<Self>,
     surveys: full_audit::Surveys,
     /// The node's own runtime, which has the sockets.
     home: Handle,
-    threads: rayon::ThreadPool,
 }
 
 impl Locator {
@@ -149,17 +96,14 @@ impl Locator {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let threads = rayon::ThreadPoolBuilder::new().num_threads(config.threads).thread_name(|_| "locator".into());
-        let threads = threads.start_handler(|_| runtime::lower_priority(NICENESS));
         let locator = Arc::new(Self {
             remote: Remote::new(ledger.clone(), peers, [config.silence, config.silence * MERGE_SILENCE_FACTOR]),
+            upkeep: runs::Upkeep::new(config.upkeep(), ledger.clone(), store.clone()),
             files: read::Files::new(store, config.cache_bytes / 3 * 2),
             answers: look_up::answers(config.cache_bytes / 3),
             long_probes: Arc::new(tokio::sync::Semaphore::new(look_up::LONG_PROBES_AT_ONCE)),
-            intake: intake::Intake::default(),
             surveys: full_audit::Surveys::default(),
             home: Handle::current(),
-            threads: threads.build().expect("a node can start a thread"),
             config,
             ledger,
         });
@@ -174,14 +118,11 @@ impl Locator {
         });
         if locator.config.builds {
             let building = locator.clone();
-            tokio::spawn(net::supervisor::restarting("locator", move || building.clone().keep_up()));
+            tokio::spawn(net::supervisor::restarting("locator", move || {
+                let locator = building.clone();
+                async move { locator.upkeep.run(&locator).await }
+            }));
         }
         locator
-    }
-
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, result) = tokio::sync::oneshot::channel();
-        self.threads.spawn(move || drop(sender.send(work())));
-        result.await.expect("the job has run")
     }
 }

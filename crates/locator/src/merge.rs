@@ -8,8 +8,8 @@ use corvid::Span;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use ledger::locator::{Checksum, LocatorTask, LocatorWork, MergeId};
-use ledger::{File, FileId, State, Task};
+use ledger::{File, FileId, State};
+use ledger::{locator::Checksum, runs::Merge};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use store::{Patience, RemoteTask};
@@ -76,25 +76,12 @@ impl Locator {
         store::in_background(try_join_all(items.into_iter().map(|item| read(item).boxed()).collect_vec())).await
     }
 
-    pub(crate) async fn write_shard(&self, merge: MergeId, shard: u32) -> Result<(), Error> {
-        let writing = jobs::leased(&self.ledger, Task::Locate(LocatorTask::Shard(merge, shard)), async |grant| {
-            let view = self.ledger.view();
-            let input = view.locator.merges.get(&merge).ok_or(Error::Taken)?.inputs[0];
-            let first = view.locator.by_id[&input].cover[0];
-            let (bytes, checksum) = self.merged(&view, merge, shard).await?;
-            let layout = Layout { shape: view.locator.merges[&merge].shape, shard };
-            drop(view);
-            self.publish(grant, &[(layout, bytes)], |files| LocatorWork::Shard(files[0], checksum)).await?;
-            // The ledger discards a merge that does not add up to its inputs.
-            let view = self.ledger.view();
-            let is_kept = view.locator.merges.contains_key(&merge) || !view.locator.is_uncovered(first);
-            if is_kept { Ok(()) } else { Err(Error::ReadBack) }
-        });
-        writing.await
-    }
-
-    async fn merged(&self, view: &State, merge: MergeId, shard: u32) -> Result<(Bytes, Checksum), Error> {
-        let merge = view.locator.merges.get(&merge).ok_or(Error::Taken)?;
+    pub(crate) async fn merged(
+        &self,
+        view: &State,
+        merge: &Merge<Checksum>,
+        shard: u32,
+    ) -> Result<(Bytes, Checksum), Error> {
         let layout = Layout { shape: merge.shape, shard };
         let runs = merge.inputs.iter().map(|id| &view.locator.by_id[id]).collect_vec();
         let (mut shards, shard_bits) = (Vec::new(), layout.shape.shard_bits);
@@ -127,7 +114,7 @@ impl Locator {
             inputs.push(Input { first_page, rows, pages });
             (first_page, entries) = (first_page + run.shape.pages, entries + run.checksum.entries.count);
         }
-        self.compute(move || merge_shard(layout, &inputs, entries >> shard_bits)).await
+        self.upkeep.compute(move || merge_shard(layout, &inputs, entries >> shard_bits)).await
     }
 }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use corvid::Span;
 use futures::executor::block_on;
 use ledger::locator::{Checksum, Run};
+use ledger::runs::Summed;
 use ledger::{CopyName, Epoch, File};
 use proptest::prelude::*;
 use segment::PageKeys;
@@ -83,7 +84,8 @@ async fn built_and_merged_runs_have_exactly_the_entries_that_they_were_given() {
             let (bytes, checksum) = merge::merge_shard(layout, &parts, entries.len() as u64 >> shard_bits).unwrap();
             sum.add_shard(checksum);
             for (page, other) in (0..shape.pages).map(|page| (page, layout.with_page(page))) {
-                let [own, theirs] = [layout, other].map(|it| it.start_of_range(format::PARTITION_BITS));
+                let [own, theirs] =
+                    [layout, other].map(|it| it.shard >> it.shape.shard_bits.saturating_sub(format::PARTITION_BITS));
                 assert!(other.pages().contains(&page) && own == theirs);
             }
             let file = stored(&store, 1000 + u64::from(shard), bytes).await;

@@ -54,7 +54,7 @@ pub struct Outcomes {
 impl Outcomes {
     /// The ledger's entry, once the file that has them is stored as `outcomes`.
     pub fn decoding(&self, outcomes: FileId) -> Decoding {
-        Decoding { outcomes, decoded: self.decoded, no_abi: self.no_abi, failed: self.failed }
+        Decoding { outcomes, decoded: self.decoded, no_abi: self.no_abi, failed: self.failed, legs: None }
     }
 }
 
@@ -110,6 +110,11 @@ impl<D: Decode + ?Sized> Sealer<D> {
         Self::with(decoders, events, Extract::watching(watch, events), buffers)
     }
 
+    /// The same as [`Sealer::new`], but the events file may take one of `buffers`.
+    pub fn with_buffers(decoders: &[Arc<D>], events: usize, buffers: &Arc<Buffers>) -> Self {
+        Self::with(decoders, events, Extract::new(0), Some(buffers))
+    }
+
     fn with(decoders: &[Arc<D>], events: usize, extract: Extract, buffers: Option<&Arc<Buffers>>) -> Self {
         let mut events = EventsWriter::new(events, buffers);
         let read_back = ReadBack::new(decoders.to_vec(), extract, &mut events.file);
@@ -128,11 +133,11 @@ impl<D: Decode + ?Sized> Sealer<D> {
         std::mem::take(&mut self.events.unlisted)
     }
 
-    /// Shows `take` what a [watching](Sealer::watching) sealer has kept since the last call, if anything, while that is in the cache.
+    /// Shows `take` what the sealer has kept since the last call, if anything, while that is in the cache.
     /// [`Sealed::transfers`] will then lack those events, and still have all emissions.
     pub fn drain_transfers(&mut self, take: impl FnOnce(&Transfers)) {
         let transfers = &mut self.read_back.audit.extract.transfers;
-        if transfers.emissions.is_some() && transfers.has_events() {
+        if transfers.has_events() {
             take(transfers);
             transfers.clear_events();
         }
@@ -229,13 +234,13 @@ fn most_events(block: &Block) -> usize {
     (block.event_count() as usize).min(block.body.len() / 29)
 }
 
-/// Makes a file of another decoder version's outcomes from a segment's events file.
+/// Makes a file of another decoder version's outcomes from a segment's events file, and gives its transfers under that.
 pub fn redecode(
     summary: &Summary,
     events: &Bytes,
     decoder: &(impl Decode + ?Sized),
     contracts: &Contracts,
-) -> Result<(Outcomes, Bytes), SealError> {
+) -> Result<(Outcomes, Bytes, Transfers), SealError> {
     let events_stored = summary.stored_events as usize;
     let mut file = Writer::new(Content::Outcomes, events_stored / 16 + 1024, None);
     let mut read_back = ReadBack::new(vec![decoder], Extract::new(events_stored), &mut file);
@@ -243,7 +248,8 @@ pub fn redecode(
         file.start_page(chunks.cut);
         read_back.page(&Page::read(&chunks, Needs::ALL, contracts)?, &mut file)?;
     }
-    Ok((read_back.finish().0.remove(0), file.finish(summary.into())?))
+    let (mut outcomes, audit) = read_back.finish();
+    Ok((outcomes.remove(0), file.finish(summary.into())?, audit.extract.transfers))
 }
 
 /// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers and keys.

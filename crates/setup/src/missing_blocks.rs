@@ -58,5 +58,5 @@ fn count_blocks(state: &State, is_lacking: impl Fn(&File) -> bool) -> u64 {
 /// The number of blocks and the files of each segment through W.
 fn certified(state: &State) -> impl Iterator<Item = (u64, impl Iterator<Item = &File>)> {
     let segments = state.log.segments.range(..state.log.watermark_end());
-    segments.map(|(_, segment)| (segment.span().len(), segment.history_files().filter_map(|id| state.files.get(id))))
+    segments.map(|(_, segment)| (segment.span().len(), segment.files().filter_map(|id| state.files.get(id))))
 }

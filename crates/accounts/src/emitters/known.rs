@@ -11,7 +11,7 @@ use crate::{Family, ReadError, Reader};
 use corvid::{Address, Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
-use ledger::locator::RunId;
+use ledger::runs::RunId;
 use ledger::{DecoderVersion, FileId, IndexGeneration, State, View};
 use locator::Spans;
 use parking_lot::Mutex;

@@ -15,7 +15,7 @@ use crate::format::{Files, Malformed, Slice};
 use crate::{Family, Leg, TokenRange, Total};
 use corvid::{Address, Height, Span};
 use futures::FutureExt;
-use ledger::locator::RunId;
+use ledger::runs::RunId;
 use ledger::{Contracts, Ledger, State, View};
 use locator::{Locator, Spans, overlap};
 use patience::{Patience, Waited};

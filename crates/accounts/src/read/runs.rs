@@ -6,7 +6,7 @@ use crate::{Family, format};
 use corvid::Address;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
-use ledger::locator::RunId;
+use ledger::runs::RunId;
 use ledger::{File, State};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

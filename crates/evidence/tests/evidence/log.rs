@@ -19,7 +19,8 @@ pub fn add_segment(log: &mut IngestLog, headers: &[Header]) {
         Checkpoint { height: summary.span().last(), hash: summary.last_hash, signature: Default::default() };
     log.watermark = Some(Watermark { checkpoint, time: 0, events: 0, tree });
     let file = FileId { epoch: Epoch(0), seq: 0 };
-    let segment = Segment { summary, records: file, events: file, decodings: Default::default(), index: None };
+    let segment =
+        Segment { summary, records: file, events: file, decodings: Default::default(), index: None, legs: None };
     log.segments.insert(headers[0].height, Arc::new(segment));
 }
 

@@ -131,6 +131,7 @@ impl Backfill {
         let mut has_waited = false;
         let found = loop {
             self.until_blocks_can_be_had().await;
+            self.ingest.until_indexes_have_room().await;
             let permit = self.permit().await;
             let view = ledger.view();
             let retryable = std::iter::from_fn(|| self.retryable.lock().pop_first());
@@ -208,7 +209,7 @@ impl Backfill {
             ingest.ledger.vitals().note_progress(grant.lease().epoch, batch.through);
             let (packed, gaps) = (batch.packed, batch.gaps);
             if !ends_on_checkpoint(batch.through) && gaps.is_empty() {
-                pieces.add(ingest, grant, &packed).await?;
+                pieces.add(ingest, grant, packed).await?;
                 rest.start = batch.through;
                 continue;
             }
@@ -243,16 +244,18 @@ struct SealedBatch {
 struct Pieces {
     segments: Vec<Segment>,
     files: Vec<File>,
+    offers: Vec<runs::Offer>,
 }
 
 impl Pieces {
-    async fn add(&mut self, ingest: &Ingest, grant: &Grant, packed: &[Packed]) -> Result<(), Unpublished> {
+    async fn add(&mut self, ingest: &Ingest, grant: &Grant, packed: Vec<Packed>) -> Result<(), Unpublished> {
         let putting = ingest
             .store
             .put_named(grant, Priority::Bulk, |files| packed.iter().map(|it| it.name(files)).collect::<Vec<_>>());
         let (segments, files) = putting.await?;
         self.segments.extend(segments);
         self.files.extend(files);
+        self.offers.extend(packed.into_iter().flat_map(|it| it.legs.offers));
         Ok(())
     }
 }

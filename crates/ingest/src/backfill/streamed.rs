@@ -5,14 +5,13 @@
 
 use super::SealedBatch;
 use crate::fetch::{Served, weight};
-use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
+use accounts::format::Collector;
 use chain::{Block, Frame};
 use corvid::wire::{Compression, PackedEvents};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
-use holdings_index::Indexer;
 use ledger::Epoch;
 use segment::{Buffers, Decode, Sealer};
 use std::collections::VecDeque;
@@ -75,7 +74,7 @@ struct Intake {
     held: Vec<Arrived>,
     /// The signed windows, as far as a buffered batch could hold them, so that a fault does not fetch them again.
     served: VecDeque<Served>,
-    sealer: Option<(Sealer<dyn Decode>, Indexer)>,
+    sealer: Option<(Sealer<dyn Decode>, Collector)>,
     /// A valid checkpoint for the last block of each window so far.
     signers: Vec<Checkpoint>,
     /// What the blocks so far weighed, and those under `signers`.
@@ -181,7 +180,7 @@ impl Intake {
     /// Passes the held blocks, of which there is at least one, to the sealer.
     fn encode(&mut self) -> Option<()> {
         let view = self.ingest.ledger.view();
-        let (sealer, indexer) = self.sealer.get_or_insert_with(|| {
+        let (sealer, collector) = self.sealer.get_or_insert_with(|| {
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
             let sampled: u64 = self.held.iter().map(|it| it.0.event_count()).sum();
             let guess = |blocks: u64| sampled.saturating_mul(blocks) / self.held.len() as u64;
@@ -189,14 +188,14 @@ impl Intake {
             let usual = self.ingest.sizes.range_events;
             let events = guess(self.span.len()).min(guess(CHECKPOINT_INTERVAL).clamp(usual, 4 * usual));
             // Room that is not used costs little, and growing copies everything.
-            let indexer = Indexer::new(&view);
-            (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch(), Some(&self.buffers)), indexer)
+            let sealer = Sealer::with_buffers(&decoders, events as usize * 5 / 4, &self.buffers);
+            (sealer, Collector::new(&view.contracts, view.decoders.active))
         });
         self.ingest.candidates.note(&view, &sealer.take_unlisted());
         sealer.use_contracts(&view.contracts);
         for Arrived(block, events) in self.held.drain(..) {
             sealer.push_packed(block, events.as_deref()).ok()?;
-            sealer.drain_transfers(|transfers| indexer.add(self.span.start, transfers));
+            sealer.drain_transfers(|transfers| collector.add(transfers));
         }
         Some(())
     }
@@ -205,10 +204,9 @@ impl Intake {
     fn seal(&mut self) -> Option<SealedBatch> {
         tracing::debug!(from = self.span.start, bytes = self.bytes, "fetched");
         self.encode()?;
-        let (sealer, indexer) = self.sealer.take()?;
+        let (sealer, collector) = self.sealer.take()?;
         let sealed = sealer.finish(&self.signers).ok()?;
-        self.ingest.note_sealed(&sealed);
-        let packed = vec![Packed::new(indexer, sealed, Some(&self.ingest.emitters))];
+        let packed = vec![self.ingest.index(sealed, collector, Some(&self.ingest.emitters))];
         Some(SealedBatch { through: self.next, packed, signers: std::mem::take(&mut self.signers), gaps: Vec::new() })
     }
 }

@@ -1,4 +1,4 @@
-//! A second node's check of each segment: records, anti-joins, index and rollups are recomputed from the stored bytes.
+//! A second node's check of each segment: records, anti-joins and keys are recomputed from the stored bytes.
 
 use super::Undone;
 use super::plan::{Job, owner};
@@ -7,8 +7,7 @@ use crate::{Class, Ingest};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
-use holdings_index::{Depth, Listed};
-use ledger::locator::LocatorChange;
+use ledger::runs::RunChange;
 use ledger::{Command, FileId, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
 use locator::AuditError;
 use net::{Call, CallError, Peers, Pulse, Routes};
@@ -64,6 +63,13 @@ impl AuditReport {
         self.findings.extend(other.findings);
         self
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    /// The background audit's: what costs more than the segment itself is sampled.
+    Routine,
+    Full,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,7 +158,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             let next = ahead.find(|segment| auditor(&view, segment) == Some(ingest.name())).cloned();
             cursor = next.as_ref().map_or(0, |segment| segment.span().end);
             if let Some(segment) = next {
-                ingest.audit_segment(view, segment, &Listed::default(), Depth::Routine).await;
+                ingest.audit_segment(view, segment, Depth::Routine).await;
             }
         }
         rest = (started.elapsed() * REST_FACTOR).clamp(LEAST_REST, LEAST_REST * REST_FACTOR);
@@ -175,40 +181,31 @@ impl Ingest {
         let mut segments: Vec<Arc<Segment>> =
             spans.iter().flat_map(|&span| view.log.segments_in(span)).cloned().collect();
         segments.dedup_by_key(|segment| segment.events);
-        let listed = Listed::default();
-        let audits =
-            stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed, Depth::Full));
+        let audits = stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, Depth::Full));
         let reports: Vec<AuditReport> = audits.buffered(self.workers.max(1)).collect().await;
         reports.into_iter().fold(AuditReport::default(), AuditReport::add)
     }
 
-    async fn audit_segment(
-        self: &Arc<Self>,
-        view: View,
-        segment: Arc<Segment>,
-        listed: &Listed,
-        depth: Depth,
-    ) -> AuditReport {
+    async fn audit_segment(self: &Arc<Self>, view: View, segment: Arc<Segment>, depth: Depth) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
-        let file = segment.index.as_ref().map(|index| index.file);
-        let runs = view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty());
-        let ends = runs.flat_map(|run| run.cover.first().into_iter().chain(run.cover.last()));
-        let reach = ends.fold(span, |all, it| Span::new(all.start.min(it.start), all.end.max(it.end)));
-        let Err(error) = self.check(view, segment, listed, depth).await else {
+        let reach = view.locator.reach_of(span);
+        let Err(error) = self.check(view, segment, depth).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
         let restore = || self.perform(Job::Restore(span));
         let discard_runs = async || {
-            self.ledger.submit(Command::Locator(LocatorChange::Discard(span))).await?;
+            self.ledger.submit(Command::Locator(RunChange::Discard(span))).await?;
             Ok(())
         };
+        // A restore keeps the fingerprints that were measured from the unsound segment.
         let discard = async || {
-            self.ledger.submit(Command::DiscardIndex { span, file }).await?;
+            let segments = Vec::from_iter(self.ledger.view().log.segments_in(span).map(|it| it.events));
+            for events in segments {
+                self.ledger.submit(Command::DiscardIndex { span, file: Some(events) }).await?;
+            }
             Ok(())
         };
         let rewriting = match error {
-            // Once the file is replaced, nothing shows that its rollups are wrong. So they go first.
-            Undone::Misindexed(_) => discard().and_then(|()| restore()).await,
             // Until the segment is sound, the index must not be made again from it.
             Undone::Unsound(_) => restore().and_then(|()| discard_runs()).and_then(|()| discard()).await,
             Undone::Mislocated(AuditError::Missed(_)) => discard_runs().and_then(|()| self.discard_sums(reach)).await,
@@ -218,13 +215,13 @@ impl Ingest {
         AuditReport::of_failure(span, error.to_string(), rewriting.is_ok())
     }
 
-    /// The holdings index reads only the located pages for a new fund, so a wrong run may have made it wrong.
+    /// Blocks that the index by account lacks are read from the located pages, so a wrong run may have made sums wrong.
     async fn discard_sums(&self, span: Span) -> Result<(), Undone> {
         self.ledger.submit(Command::DiscardIndex { span, file: None }).await?;
         Ok(())
     }
 
-    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed, depth: Depth) -> Result<(), Undone> {
+    async fn check(&self, view: View, segment: Arc<Segment>, depth: Depth) -> Result<(), Undone> {
         // By the newest view, since a read from a node that has frozen meanwhile would wait for its whole limit.
         let newest = State::clone(&self.ledger.view());
         let is_stranded = |id: &FileId| newest.file_loss(*id) == Some(Loss::Unreachable);
@@ -238,37 +235,14 @@ impl Ingest {
             let file = OptionFuture::from(segment.own_file_of(decoding).map(|file| self.read(&view, file)));
             outcomes.push((rules, file.await.transpose()?));
         }
-        // The transfers come from the first version, and the index's counts can be checked only against its own.
-        outcomes.sort_by_key(|(rules, _)| segment.index.as_ref().is_none_or(|index| index.decoder != rules.version()));
-        let decoder = outcomes.first().map_or(view.decoders.active, |(rules, _)| rules.version());
-        // A lost index is made again by whoever keeps the index.
-        let index = segment
-            .index
-            .as_ref()
-            .and_then(|index| view.files.get(index.file))
-            .filter(|it| it.loss(&view.nodes) != Some(Loss::Destroyed));
-        let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
-        let (seen, stored, span) = (view.clone(), segment.clone(), segment.span());
-        let checking = move || {
-            let Verified { transfers, keys } =
-                segment::verify(&segment, &records, &events, &outcomes, &seen.contracts)?;
-            index
-                .map_or(Ok(()), |index| holdings_index::audit_segment(&seen, &segment, &index, decoder, &transfers))?;
-            Ok::<_, Undone>((keys, Arc::new(transfers)))
-        };
-        let (keys, transfers) = self.cpu.computed(Class::Upkeep, checking).await?;
-        // A wrong run may be why a patch is wrong, so it is looked for first.
+        let (contracts, stored) = (view.contracts.clone(), segment.clone());
+        let checking = move || segment::verify(&segment, &records, &events, &outcomes, &contracts);
+        let Verified { keys, .. } = self.cpu.computed(Class::Upkeep, checking).await?;
         match (&self.locator, depth) {
             (Some(locator), Depth::Routine) => locator.audit_sample(&view, keys).await?,
             (Some(locator), Depth::Full) => locator.audit_fully(&view, &stored, keys).await?,
             (None, _) => {}
         }
-        // Lists that cannot be checked must not hide a wrong sum.
-        let lists = match listed.audit(&*self.store, &view, span, (decoder, transfers.clone()), depth).await {
-            Ok(verdict) => Ok(verdict?),
-            Err(unchecked) => Err(unchecked.into()),
-        };
-        holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers), depth).await??;
-        lists
+        Ok(())
     }
 }

@@ -10,13 +10,14 @@ use crate::backfill::is_busy;
 use crate::fetch::{BLOCKS_AT_ONCE, Window, obtain, weight, window_of};
 use crate::pack::{Packed, Run, Unpublished};
 use crate::{Class, Ingest};
+use accounts::format::Collector;
 use bytes::Bytes;
 use corvid::{Checkpoint, Span};
 use futures::future::select;
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
 use jobs::Runner;
-use ledger::{Contracts, DecoderVersion, FileId, LostSince, Segment, State, View, Work};
+use ledger::{Contracts, DecoderVersion, FileId, LedgerError, LostSince, Refusal, Segment, State, View, Work};
 use plan::{Job, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::BTreeSet;
@@ -54,15 +55,11 @@ enum Undone {
     #[error(transparent)]
     Unsound(#[from] SealError),
     #[error(transparent)]
-    Misindexed(#[from] holdings_index::IndexMismatch),
-    #[error(transparent)]
-    Unaudited(#[from] holdings_index::HoldingsError),
-    #[error(transparent)]
     Mislocated(#[from] locator::AuditError),
     #[error(transparent)]
     Unpublished(#[from] Unpublished),
     #[error(transparent)]
-    Ledger(#[from] ledger::LedgerError),
+    Ledger(#[from] LedgerError),
 }
 
 /// A segment that has been read to be packed again.
@@ -74,10 +71,15 @@ struct Stored {
 }
 
 impl Undone {
+    fn is_unbalanced(&self) -> bool {
+        matches!(self, Undone::Unpublished(Unpublished::Ledger(LedgerError::Refused(Refusal::Unbalanced(_)))))
+    }
+
     /// What the operator should know.
     fn problem(&self, job: Job) -> Option<String> {
         match self {
             Undone::Unsound(error) => Some(error.to_string()),
+            _ if self.is_unbalanced() => Some(self.to_string()),
             Undone::Unserved => Some(format!("blocks {} cannot be restored: {self}", job.span())),
             _ => None,
         }
@@ -97,12 +99,16 @@ impl jobs::Worker for Upkeep {
     }
 
     async fn perform(&self, job: Job) -> Result<(), Undone> {
+        if !matches!(job, Job::Restore(_)) {
+            self.0.until_indexes_have_room().await;
+        }
         self.0.perform(job).await
     }
 
     fn back_off(&self, job: &Job, error: &Undone, count: u32) -> Duration {
         tracing::info!(?job, %error, "a maintenance job was left undone");
-        let longest = if matches!(error, Undone::TooLarge | Undone::Unsound(_)) { RETRY_LATE } else { RETRY_SOON };
+        let lasts = matches!(error, Undone::TooLarge | Undone::Unsound(_)) || error.is_unbalanced();
+        let longest = if lasts { RETRY_LATE } else { RETRY_SOON };
         (PAUSE / 8).saturating_mul(2u32.saturating_pow(count)).min(longest)
     }
 }
@@ -202,7 +208,13 @@ impl Ingest {
         if matches!(job, Job::Compact(_)) && packed.len() >= view.log.segments_in(span).count() {
             return Err(Undone::TooLarge);
         }
-        self.replace(view, job, &packed, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
+        let rewrite = |files: &mut NewFiles<'_>| {
+            let mut segments = Vec::from_iter(packed.iter().map(|it| it.name(files)));
+            // They keep the ledger's, so that a wrong fingerprint cannot stand in the way of lost events.
+            segments.iter_mut().filter(|_| matches!(job, Job::Restore(_))).for_each(Segment::forget_fingerprints);
+            Work::Rewrite(segments)
+        };
+        self.replace(view, job, &packed, rewrite).await
     }
 
     /// Commits `work`, if the job's segments still have the events files that they have in `before`.
@@ -304,18 +316,25 @@ impl Ingest {
         self.cpu.computed(Class::Urgent, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await
     }
 
-    async fn decode(&self, view: View, version: DecoderVersion, span: Span) -> Result<(), Undone> {
+    async fn decode(self: &Arc<Self>, view: View, version: DecoderVersion, span: Span) -> Result<(), Undone> {
         let mut decoded = Vec::new();
         for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
             let (start, events) = (segment.span().start, self.read(&view, segment.events).await?);
             let (decoder, contracts) = (self.decoder(&view, version), view.contracts.clone());
-            let decoding = self
-                .cpu
-                .computed(Class::Urgent, move || segment::redecode(&segment.summary, &events, &*decoder, &contracts));
-            decoded.push((start, decoding.await?));
+            let ingest = self.clone();
+            let decoding = move || {
+                let (outcomes, file, transfers) = segment::redecode(&segment.summary, &events, &*decoder, &contracts)?;
+                let mut collector = Collector::new(&contracts, version);
+                collector.add(&transfers);
+                let [_, undecoded] = collector.finish(segment.span(), None);
+                Ok::<_, SealError>((start, outcomes, file, ingest.offer_legs(&segment.summary, [undecoded])))
+            };
+            decoded.push(self.cpu.computed(Class::Urgent, decoding).await?);
         }
         self.replace(view, Job::Decode(version, span), &[], |files| {
-            Work::Decode(decoded.iter().map(|(start, (it, file))| (*start, it.decoding(files.add(file)))).collect())
+            Work::Decode(
+                decoded.iter().map(|(start, it, file, legs)| (*start, legs.decoding(it, files.add(file)))).collect(),
+            )
         })
         .await
     }

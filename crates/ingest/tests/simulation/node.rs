@@ -71,6 +71,7 @@ impl Node {
         });
         let ingest = Ingest::new(Parts {
             locator: None,
+            accounts: None,
             ledger: node.clone(),
             store: node.clone(),
             endpoints: replicas.iter().map(|replica| Arc::new(replica.clone()) as _).collect(),

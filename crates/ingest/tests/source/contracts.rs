@@ -73,7 +73,4 @@ async fn rewrite_while_the_ledger_goes_back(is_early: bool) {
     let unseals = |contracts: &Contracts| segment::unseal(&segment.summary, &records, &events, contracts).is_ok();
     assert!(unseals(&view.contracts));
     assert!(!unseals(&Contracts::default()));
-
-    let index = holdings_index::file::Head::new(read(segment.index.as_ref().unwrap().file).await).unwrap();
-    assert!(view.contracts.includes(index.contracts()));
 }

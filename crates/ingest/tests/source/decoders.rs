@@ -9,7 +9,6 @@ use ledger::{Abi, Command, DecoderVersion, GapKind, Ledger, State};
 use segment::{Decode, Decoder, Reader, Row};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use store::Store;
 use tokio::sync::RwLock;
 
 /// What a decoder does to a block's rows, given the index of the last.
@@ -134,7 +133,7 @@ fn watched(at_first_block: impl Fn(DecoderVersion) + Clone + Send + Sync + 'stat
 }
 
 #[tokio::test]
-async fn an_index_names_the_version_that_counted_its_undecoded_events_though_another_has_taken_over() {
+async fn a_fingerprint_is_listed_under_the_version_that_left_its_events_undecoded_though_another_has_taken_over() {
     let mut rig = Rig::history(1).await;
     let abis: Vec<_> = rig.sim.abis().into_iter().map(|(name, json)| Abi { name, json: json.into() }).collect();
     let ledger = rig.ledger.clone();
@@ -149,18 +148,14 @@ async fn an_index_names_the_version_that_counted_its_undecoded_events_though_ano
     assert!(view.decoders.active > DecoderVersion(0));
 
     let segment = &view.log.segments[&0];
-    let (index, span) = (segment.index.as_ref().unwrap(), segment.span());
-    let decoder = Decoder::of(&view.decoders, index.decoder).unwrap();
-    let transfers = Reader::new(&*rig.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let stored = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
-    // Its bytes also depend on how long the contract dictionary was then.
-    let made_with = |len: u32| {
-        let mut then = (*view).clone();
-        then.contracts = Default::default();
-        then.contracts.extend(view.contracts.iter().copied().take(len as usize));
-        holdings_index::Indexer::new(&then).index(span, index.decoder, &transfers, None).unwrap().bytes
-    };
-    assert!((0..=view.contracts.len()).any(|len| stored == made_with(len)));
+    let (&version, decoding) = segment.decodings.first_key_value().unwrap();
+    let decoder = Decoder::of(&view.decoders, version).unwrap();
+    let transfers = Reader::new(&*rig.store, &view, segment).transfers(&decoder, segment.span(), None).await.unwrap();
+    let mut legs = accounts::Fingerprint::default();
+    accounts::each_leg(&transfers, accounts::Family::Undecoded(version), |account, leg| {
+        legs += accounts::format::fingerprint(account, leg)
+    });
+    assert_eq!(decoding.legs, Some(legs));
 }
 
 /// These classes get no core while the lock is held for writing.

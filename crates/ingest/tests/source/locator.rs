@@ -3,7 +3,7 @@
 use crate::rig::{HISTORY, Rig, node};
 use corvid::{Height, Span};
 use ingest::Parts;
-use ledger::locator::{LocatorChange, Shape};
+use ledger::runs::{RunChange, Shape};
 use ledger::{Command, Ledger, LocalLedger, State, View};
 use locator::{Config, Locator, Spans};
 use segment::Key;
@@ -75,12 +75,11 @@ async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
     let rig = history().await;
     // This store has none of the events.
     let apart = store::MemoryStore::new(rig.ledger.clone());
-    // So many threads have room for all the keys, however far behind they fall.
-    let locator = start(Config { threads: 24, ..eager() }, rig.ledger.clone(), apart);
+    let locator = start(eager(), rig.ledger.clone(), apart);
     Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
     let is_merged = |view: &State| view.locator.by_id.values().any(|run| run.shards.len() > 1);
     let first = rig.until("merged", |view| covers(view, 1024) && is_merged(view)).await;
-    assert_eq!(locator::holes(&first), 0);
+    assert_eq!(runs::holes::<Locator>(&first), 0);
     assert!(misses_nothing(&rig, &locator, &first, 1).await < 0.2);
     let view = rig.until("ended its merges", |view| locator::backlog(view) == 0).await;
     assert!(misses_nothing(&rig, &locator, &view, 1).await < 0.2);
@@ -97,7 +96,10 @@ async fn what_nobody_indexed_is_scanned_until_it_is_built_from_the_stored_events
     let rig = history().await;
     let reader = run(&rig, Config::default());
     let view = rig.certifies(1024).await;
-    assert_eq!((misses_nothing(&rig, &reader, &view, 50).await, locator::backlog(&view)), (1.0, 1));
+    assert_eq!(
+        (misses_nothing(&rig, &reader, &view, 50).await, locator::backlog(&view)),
+        (1.0, view.log.segments.range(..1024).count() as u64)
+    );
     rig.control_all("down", json!({})).await;
     start(eager(), rig.ledger.clone(), rig.store.clone());
     let view = rig.until("indexed history", |view| covers(view, 1024)).await;
@@ -127,7 +129,7 @@ async fn a_merge_that_is_begun_is_owed() {
 
     let pages = view.locator.by_id.values().map(|run| run.shape.pages).sum();
     let (inputs, shape) = (view.locator.by_id.keys().copied().collect(), Shape { pages, shard_bits: 10, row_bits: 0 });
-    rig.ledger.apply(Command::Locator(LocatorChange::Merge { inputs, shape })).unwrap();
+    rig.ledger.apply(Command::Locator(RunChange::Merge { inputs, shape })).unwrap();
     assert!(locator::backlog(&rig.ledger.view()) > 0);
 }
 

@@ -1,5 +1,6 @@
 //! Each way in which a source reports success and is wrong, and each faulty decoder, against the simulated chain.
 
+mod accounts;
 mod contracts;
 mod decoders;
 mod disputes;

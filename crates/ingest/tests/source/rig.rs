@@ -115,7 +115,7 @@ impl Rig {
         let (view, version) = (self.ledger.view(), ledger::DecoderVersion(0));
         let (segment, decoder) = (view.log.segment_at(block).unwrap(), segment::Decoder::of(&view.decoders, version));
         let events = self.store.read_all(view.files.get(segment.events).unwrap()).await.unwrap();
-        let (outcomes, file) =
+        let (outcomes, file, _) =
             segment::redecode(&segment.summary, &events, &*decoder.unwrap(), &view.contracts).unwrap();
         let task = ledger::Task::Decode(version, segment.span());
         let grant = ledger::Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), Some(task)).await.unwrap();

@@ -2,11 +2,9 @@
 
 use crate::rig::{HISTORY, Rig, is_whole, node};
 use ingest::{Ingest, Parts};
-use ledger::index::{Cohort, IndexTask, IndexWork, Part, SegmentIndex};
-use ledger::{Abi, Command, DecoderVersion, Grant, Health, IndexGeneration, Ledger, Task, Work};
+use ledger::{Abi, Command, DecoderVersion, Health, IndexGeneration, Ledger};
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
-use store::{Priority, Store};
+use std::time::Duration;
 
 #[tokio::test]
 async fn lost_events_and_records_are_fetched_again_and_nothing_else_is() {
@@ -67,37 +65,12 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     assert!(report.is_clean() && report.events == view.log.watermark.as_ref().unwrap().events, "{report:?}");
 
     // A writer lists counts that add up, and that are not those of its outcomes file.
-    let (ledger, victim) = (rig.ledger.clone() as Arc<dyn Ledger>, &view.log.segments[&0]);
+    let victim = &view.log.segments[&0];
     rig.decode_again(0, |it| (it.decoded, it.failed) = (it.decoded - 1, it.failed + 1)).await;
     let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
     let [finding] = &report.findings[..] else { panic!("{report:?}") };
     assert_eq!((finding.blocks, finding.rewritten), (victim.span(), true));
     assert_eq!(rig.ledger.view().index_generation, IndexGeneration(1));
-    assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
-
-    // A file of the index is listed under a later decoder version than the one that counted its undecoded events.
-    for (name, json) in rig.sim.abis() {
-        rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
-    }
-    let view = rig.until("switched decoders", |view| view.decoders.active == view.decoders.newest()).await;
-    assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
-    let (span, index) = (view.log.segments[&0].span(), view.log.segments[&0].index.clone().unwrap());
-    let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Segment(span)))).await.unwrap();
-    let bytes = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
-    let index = SegmentIndex { file: grant.next_name(), decoder: view.decoders.active, ..index };
-    let files = rig.store.put(vec![(index.file, bytes.clone())], Priority::Bulk).await.unwrap();
-    grant.commit(files, Work::Index(IndexWork::Segment(index.clone()))).await.unwrap();
-    // A rollup is made from it.
-    let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Rollup { level: 0, span }))).await.unwrap();
-    let (cohort, name) = (Cohort { at: index.funds, since: index.funds..index.funds.next() }, grant.next_name());
-    let base = Part { cohort, decoder: Some(index.decoder), files: vec![(0, name)] };
-    let files = rig.store.put(vec![(name, bytes)], Priority::Bulk).await.unwrap();
-    grant.commit(files, Work::Index(IndexWork::Rollup(base))).await.unwrap();
-    let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
-    assert!(report.findings.iter().map(|finding| finding.blocks).eq([span]), "{report:?}");
-    let after = rig.ledger.view();
-    assert_eq!((after.index.rollup_at(0, 0), after.index_generation), (None, IndexGeneration(2)));
-    assert!(after.log.segments[&0].index.as_ref().is_some_and(|new| new.file != index.file));
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
 }
 

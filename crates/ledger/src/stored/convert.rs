@@ -79,9 +79,15 @@ fn segment(old::Segment { summary, records, events, decodings, index: _ }: old::
         committed_content: summary.committed_content,
         stored_content: summary.stored_content,
     };
-    let decoding = |old::Decoding { outcomes, decoded, no_abi, failed }| Decoding { outcomes, decoded, no_abi, failed };
+    let decoding = |old::Decoding { outcomes, decoded, no_abi, failed }| Decoding {
+        outcomes,
+        decoded,
+        no_abi,
+        failed,
+        legs: None,
+    };
     let decodings = decodings.into_iter().map(|(version, old)| (version, decoding(old))).collect();
-    Segment { summary, records, events, decodings, index: None }
+    Segment { summary, records, events, decodings, index: None, legs: None }
 }
 
 fn gap(old::Gap { blocks, block_hash, events, kind, note }: old::Gap) -> Gap {

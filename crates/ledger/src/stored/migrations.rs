@@ -7,11 +7,12 @@
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
 //!
 //! The holdings index of 0.4.0 or earlier is dropped at the first later request, since it counts events by another rule.
-//! So is its locator, whose keys are shorter. Its segments are then marked for conversion.
+//! So is its locator, whose keys are shorter. Its segments are then marked for conversion. The holdings index of 0.5.0
+//! and 0.6.0 is dropped likewise, and the index by account is built in its place.
 
 use super::guarded;
+use crate::runs::ALL_BLOCKS;
 use crate::{Genesis, Outcome, Refusal, Request, State};
-use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::Cell;
@@ -63,6 +64,11 @@ impl Rules {
     /// A file's copies must be in two zones.
     pub(crate) fn spreads_over_zones(self) -> bool {
         self >= Self::V0_5
+    }
+
+    /// The index by account has replaced the holdings index.
+    pub(crate) fn indexes_by_account(self) -> bool {
+        self > Self::V0_6
     }
 }
 
@@ -194,12 +200,15 @@ impl State {
                 None => self.tokens = Default::default(),
             }
         }
+        if rules.indexes_by_account() && !last.indexes_by_account() {
+            self.drop_holdings_index();
+        }
         let result = guarded(|| self.apply(request));
         if last < rules.min(Rules::V0_5) {
-            self.discard_index(Span::new(0, Height::MAX), |_| true);
+            self.discard_holdings_index(ALL_BLOCKS, |_| true);
         }
         if reaches_0_5 {
-            let dropped = self.locator.discard_all();
+            let dropped = self.locator.discard_over(ALL_BLOCKS);
             self.files.unlist(dropped, self.revision);
         }
         result

@@ -9,6 +9,7 @@
 //! Later releases have the live types, and `migrations` lists how each differs.
 
 mod convert;
+pub(crate) mod holdings_index;
 mod migrations;
 mod released;
 #[cfg(test)]

@@ -191,41 +191,34 @@ fn a_log_of_0_3_gives_one_state_wherever_the_snapshot_stands_and_however_it_was_
 }
 
 #[test]
-fn the_holdings_index_of_0_3_is_dropped_once_wherever_a_snapshot_stands() {
-    use crate::index::{IndexTask, IndexWork, SegmentIndex};
-    let (mut state, mut id) = (replayed(Versioned::default(), &old_log()), 1000);
-    let mut index = |state: &mut Versioned, encode: fn(&Request) -> Vec<u8>| {
-        let mut apply = |state: &mut Versioned, command| {
-            id += 1;
-            state.apply(&encode(&Request { id, command })).unwrap().unwrap()
+fn a_released_holdings_index_is_dropped_with_its_files_and_leases_wherever_a_snapshot_stands() {
+    use super::holdings_index::{IndexTask, IndexWork, SegmentIndex};
+    for rules in [Rules::V0_3, Rules::V0_5, Rules::V0_6] {
+        let state = replayed(Versioned::default(), &[old_log(), vec![new_request().encode()]].concat());
+        let mut state = state.current().unwrap().clone();
+        let run = |state: &mut State, rules, command| {
+            state.apply_under(rules, Request { id: 2000 + u128::from(state.revision.0), command })
         };
-        let task = Some(crate::Task::Index(IndexTask::Segment(BLOCKS)));
-        let Outcome::Granted(lease) = apply(state, Command::Acquire { node: "a".into(), task }) else { panic!() };
-        let (view, own) = (state.current().unwrap(), CopyName { epoch: lease.epoch, seq: 0 });
-        let mut file = crate::File { id: own, ..crate::File::clone(view.files.get(name(1, 0)).unwrap()) };
+        let acquire =
+            || Command::Acquire { node: "a".into(), task: Some(crate::Task::Index(IndexTask::Segment(BLOCKS))) };
+        let Ok(Outcome::Granted(lease)) = run(&mut state, rules, acquire()) else { panic!() };
+        let own = CopyName { epoch: lease.epoch, seq: 0 };
+        let mut file = crate::File { id: own, ..crate::File::clone(state.files.get(name(1, 0)).unwrap()) };
         file.copies.iter_mut().for_each(|copy| copy.name = own);
         let entry = SegmentIndex { file: own, funds: FundsVersion(0), decoder: DecoderVersion(0) };
         let work = crate::Work::Index(IndexWork::Segment(entry));
-        apply(state, Command::Commit { epoch: lease.epoch, files: vec![file], work });
-        own
-    };
-    let after_a_request = |state: &Versioned| {
-        let restarted = Versioned::decode(&postcard::to_stdvec(state).unwrap()).unwrap();
-        let mirror = state.current().unwrap().clone().into();
-        let [one, others @ ..] = [state.clone(), restarted, mirror].map(|it| replayed(it, &[new_request().encode()]));
-        assert!(others.iter().all(|other| other.current() == one.current()));
-        one
-    };
-    let has = |state: &Versioned, file| {
-        let view = state.current().unwrap();
-        [view.log.segments[&0].index.is_some(), view.files.get(file).is_some()]
-    };
-    let old = index(&mut state, request_of_0_3);
-    assert_eq!(has(&state, old), [true; 2]);
-    let mut state = after_a_request(&state);
-    assert_eq!(has(&state, old), [false; 2]);
-    let new = index(&mut state, Request::encode);
-    assert_eq!(has(&after_a_request(&state), new), [true; 2]);
+        run(&mut state, rules, Command::Commit { epoch: lease.epoch, files: vec![file], work }).unwrap();
+        run(&mut state, rules, acquire()).unwrap();
+        let has = |it: &State| {
+            [it.log.segments[&0].index.is_some(), it.files.get(own).is_some(), it.leases.iter().count() > 0]
+        };
+        assert_eq!(has(&state), [true; 3]);
+
+        let restarted = Versioned::decode(&postcard::to_stdvec(&Versioned::from(state.clone())).unwrap()).unwrap();
+        let request = [Request { id: 3000, command: acquire() }.encode()];
+        let [one, other] = [state.into(), restarted].map(|it| replayed(it, &request));
+        assert_eq!((has(one.current().unwrap()), one.current()), ([false; 3], other.current()));
+    }
 }
 
 #[test]
@@ -239,14 +232,14 @@ fn an_old_gap_keeps_its_reason() {
 
 #[test]
 fn an_earlier_releases_locator_is_dropped_once() {
-    use crate::locator::{LocatorTask, LocatorWork, Run, Shape};
+    use crate::runs::{Run, RunTask, RunWork, Shape};
     let mut state = replayed(Versioned::default(), &old_log());
     for (first_id, is_old) in [(2000u128, true), (3000, false)] {
         let encode = |id: u128, command| {
             let request = Request { id: first_id + id, command };
             if is_old { request_of_0_3(&request) } else { request.encode() }
         };
-        let acquire = Command::Acquire { node: "a".into(), task: Some(crate::Task::Locate(LocatorTask::Build)) };
+        let acquire = Command::Acquire { node: "a".into(), task: Some(crate::Task::Locate(RunTask::Build)) };
         let Outcome::Granted(lease) = state.apply(&encode(0, acquire)).unwrap().unwrap() else { panic!() };
         let own = CopyName { epoch: lease.epoch, seq: 0 };
         let mut file = crate::File::clone(state.current().unwrap().files.get(name(1, 0)).unwrap());
@@ -255,7 +248,7 @@ fn an_earlier_releases_locator_is_dropped_once() {
         let shape = Shape { pages: 1, shard_bits: 0, row_bits: 0 };
         let run = Run { cover: vec![BLOCKS], shape, shards: vec![own], checksum: Default::default() };
         let commit =
-            Command::Commit { epoch: lease.epoch, files: vec![file], work: crate::Work::Locate(LocatorWork::Run(run)) };
+            Command::Commit { epoch: lease.epoch, files: vec![file], work: crate::Work::Locate(RunWork::Run(run)) };
         state.apply(&encode(1, commit)).unwrap().unwrap();
         state = replayed(state, &[new_request().encode()]);
         let view = state.current().unwrap();

@@ -1,10 +1,11 @@
 //! The archive's copies of files: what waits for them, what they count for, and what a restored cluster inherits.
 
+use crate::accounts::{add_run, covers, run_of};
 use crate::fixture::{Fixture, NODES, assert_invalid, node, span};
-use ledger::index::{IndexTask, IndexWork, SegmentIndex};
 use ledger::{
     ArchiveCopy, ArchiveReport, Command, CopyName, File, FileCopy, FileId, Genesis, Loss, Outcome, Refusal, Task, Work,
 };
+use ledger::{accounts::Family, runs::RunTask};
 
 impl Fixture {
     /// Stores the lowest pending range, with its files as `edit` leaves them.
@@ -180,9 +181,10 @@ fn a_successor_takes_what_the_archive_lacked_for_work_and_not_for_a_loss() {
     old.store_next();
     old.store_next_as(|file| file.archived = None).unwrap();
     old.store_next();
-    let holder = old.acquire(Task::Index(IndexTask::Segment(span(0, 64))));
-    let index = SegmentIndex { file: holder.name(), funds: Default::default(), decoder: Default::default() };
-    let work = Work::Index(IndexWork::Segment(index));
+    let undecoded = Family::Undecoded(Default::default());
+    [span(0, 64), span(64, 192)].into_iter().for_each(|it| _ = add_run(&mut old, undecoded, &[it]).unwrap());
+    let holder = old.acquire(Task::Accounts(Family::Balances, RunTask::Build));
+    let work = Work::Accounts(run_of(holder.name(), &[span(0, 64)]).into());
     let files = old.files_of(&work).into_iter().map(|file| File { archived: None, ..file }).collect();
     old.run(Command::Commit { epoch: holder.epoch, files, work }).unwrap();
     old.record();
@@ -191,6 +193,7 @@ fn a_successor_takes_what_the_archive_lacked_for_work_and_not_for_a_loss() {
     assert!(new.state.inventory().lost.is_empty());
     assert_eq!((new.watermark_end(), new.pending()), (64, vec![(span(64, 128), false)]));
     assert_eq!(new.state.log.segments.len(), 2);
+    assert_eq!((covers(&new, Family::Balances), covers(&new, undecoded)), (vec![], vec![vec![span(0, 64)]]));
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! A new decoder version catches up beside the old one, and then takes over.
 
-use crate::fixture::{Fixture, assert_invalid, segments_of, span};
-use crate::index::patch;
+use crate::accounts::{add_run, covers};
+use crate::fixture::{Fixture, assert_invalid, legs, segments_of, span};
 use corvid::Span;
-use ledger::index::SegmentIndex;
-use ledger::{Abi, Command, DecoderVersion, FundsVersion, Outcome, Refusal, Task, Work};
+use ledger::accounts::Family;
+use ledger::{Abi, Command, DecoderVersion, Decoding, Outcome, Refusal, Task, Work};
 
 const NEW: DecoderVersion = DecoderVersion(1);
+const OLD_RUNS: Family = Family::Undecoded(DecoderVersion(0));
 
 /// W is at 128, in two segments, and one more range is pending.
 fn with_new_abi() -> Fixture {
@@ -21,7 +22,10 @@ fn with_new_abi() -> Fixture {
 
 fn decode(ledger: &mut Fixture, blocks: Span, events: u64) -> Result<Outcome, Refusal> {
     let holder = ledger.acquire(Task::Decode(NEW, blocks));
-    ledger.commit(&holder, Work::Decode(vec![(blocks.start, holder.decoding(events))]))
+    ledger.commit(
+        &holder,
+        Work::Decode(vec![(blocks.start, Decoding { legs: Some(legs(blocks)), ..holder.decoding(events) })]),
+    )
 }
 
 #[test]
@@ -61,7 +65,7 @@ fn a_rewrite_cannot_undo_the_new_versions_progress() {
 }
 
 #[test]
-fn a_takeover_waits_for_the_counts_of_a_long_history_and_then_collects_the_old_outcomes() {
+fn a_takeover_waits_for_the_runs_of_a_long_history_and_then_collects_the_old_versions_files() {
     const EVENTS: u64 = 200_000;
     let mut ledger = with_new_abi();
     let blocks = [span(0, 64), span(64, 128)];
@@ -71,19 +75,45 @@ fn a_takeover_waits_for_the_counts_of_a_long_history_and_then_collects_the_old_o
         (segment.summary.committed_events, segment.summary.stored_events) = (EVENTS, EVENTS);
         segment.decodings = [(DecoderVersion(0), holder.decoding(EVENTS))].into();
         segment.decodings.extend(has_new.then(|| (NEW, holder.decoding(EVENTS))));
-        segment.index = Some(SegmentIndex { file: holder.name(), funds: FundsVersion(0), decoder: DecoderVersion(0) });
         ledger.commit(&holder, Work::Rewrite(vec![segment])).unwrap();
     };
     blocks.into_iter().for_each(|blocks| rewrite(&mut ledger, blocks, false));
+    add_run(&mut ledger, OLD_RUNS, &[span(0, 128)]).unwrap();
     blocks.into_iter().for_each(|blocks| _ = decode(&mut ledger, blocks, EVENTS).unwrap());
     for blocks in blocks {
         assert_eq!(ledger.state.decoders.active, DecoderVersion(0));
-        patch(&mut ledger, Some(NEW), [0, 1], blocks).unwrap();
+        add_run(&mut ledger, Family::Undecoded(NEW), &[blocks]).unwrap();
     }
     assert_eq!(ledger.state.decoders.active, NEW);
 
     // A rewrite that began before the takeover brings the old version again.
     rewrite(&mut ledger, blocks[0], true);
     assert!(ledger.state.log.segments.values().all(|segment| segment.decodings.keys().eq([&NEW])));
-    assert_eq!(ledger.state.files.all().len(), 2 * 4 + 2);
+    assert_eq!(ledger.state.files.all().len(), 2 * 3 + 2);
+    assert_eq!(add_run(&mut ledger, OLD_RUNS, &[span(0, 128)]), Err(Refusal::Taken));
+}
+
+#[test]
+fn an_earlier_versions_runs_stay_for_a_closed_period_that_pins_it() {
+    let mut ledger = with_new_abi();
+    add_run(&mut ledger, OLD_RUNS, &[span(0, 128)]).unwrap();
+    let terms = ledger::PeriodTerms {
+        after: None,
+        at: "50".into(),
+        from_block: 0,
+        block: 50,
+        block_hash: Default::default(),
+        time: Default::default(),
+        funds_version: Default::default(),
+        tokens_version: Default::default(),
+        decoder_version: DecoderVersion(0),
+    };
+    let (name, closed_by, closed_at) = ("q1".parse().unwrap(), "ann".into(), Default::default());
+    let period = ledger::Period { name, terms, log_size: 64, closed_by, closed_at, pins: None };
+    ledger.run(Command::ClosePeriod(period.into())).unwrap();
+    [span(0, 64), span(64, 128)].into_iter().for_each(|blocks| _ = decode(&mut ledger, blocks, 640).unwrap());
+
+    assert_eq!((ledger.state.decoders.active, covers(&ledger, OLD_RUNS)), (NEW, vec![vec![span(0, 128)]]));
+    let ends = [(Family::Balances, 192), (OLD_RUNS, 64), (Family::Undecoded(NEW), 192)];
+    assert_eq!(ledger.state.families(), ends.into());
 }

@@ -2,8 +2,7 @@
 
 use corvid::{B256, Chain, Checkpoint, Header, Height, Span};
 use ed25519_dalek::SigningKey;
-use ledger::index::IndexWork;
-use ledger::locator::LocatorWork;
+use ledger::accounts::Fingerprint;
 use ledger::merkle::{self, CompactRange};
 use ledger::{
     Command, CopyName, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, GapKind, Genesis, NodeInfo,
@@ -17,6 +16,11 @@ const BLOCKS: u64 = 1024;
 
 pub fn span(start: Height, end: Height) -> Span {
     Span::new(start, end)
+}
+
+/// What every family has of these blocks.
+pub fn legs(blocks: Span) -> Fingerprint {
+    blocks.heights().map(|height| Fingerprint { count: 2, sum: height * height + 1 }).sum()
 }
 
 fn key() -> SigningKey {
@@ -96,13 +100,16 @@ impl Holder {
     }
 
     pub fn decoding(&self, events: u64) -> Decoding {
-        Decoding { outcomes: self.name(), decoded: events, no_abi: 0, failed: 0 }
+        Decoding { outcomes: self.name(), decoded: events, no_abi: 0, failed: 0, legs: None }
     }
 
     pub fn segment(&self, branch: &Branch, blocks: Span) -> Segment {
         let summary = branch.summary(blocks);
-        let decodings = BTreeMap::from([(DecoderVersion(0), self.decoding(summary.stored_events))]);
-        Segment { summary, records: self.name(), events: self.name(), decodings, index: None }
+        let decodings = BTreeMap::from([(
+            DecoderVersion(0),
+            Decoding { legs: Some(legs(blocks)), ..self.decoding(summary.stored_events) },
+        )]);
+        Segment { summary, records: self.name(), events: self.name(), decodings, index: None, legs: Some(legs(blocks)) }
     }
 
     /// The work that stores `parts` and accounts for everything below `through`.
@@ -204,11 +211,8 @@ impl Fixture {
     pub fn files_of(&self, work: &Work) -> Vec<File> {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
-            Work::Index(IndexWork::Segment(index)) => vec![index.file],
-            Work::Index(IndexWork::Rollup(part)) => part.file_ids().collect(),
-            Work::Index(IndexWork::Patch(patch)) => patch.file_ids().collect(),
-            Work::Locate(LocatorWork::Run(run)) => run.shards.clone(),
-            Work::Locate(LocatorWork::Shard(file, _)) => vec![*file],
+            Work::Locate(work) => work.files(),
+            Work::Accounts(work) => work.runs.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };

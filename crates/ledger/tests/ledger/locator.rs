@@ -2,7 +2,8 @@
 
 use crate::fixture::{Fixture, assert_invalid, span};
 use corvid::Span;
-use ledger::locator::{Checksum, LocatorChange, LocatorTask, LocatorWork, MergeId, Run, Shape};
+use ledger::locator::{Checksum, Run};
+use ledger::runs::{MergeId, RunChange, RunTask, RunWork, Shape};
 use ledger::{Command, Outcome, Refusal, Task, Work};
 
 /// Of a page, and one entry for it, under each of these hashes and page numbers.
@@ -16,15 +17,15 @@ fn checksum(pages: &[(u64, u32)]) -> Checksum {
 }
 
 fn add_run(fixture: &mut Fixture, cover: &[Span], hash: u64) -> Result<Outcome, Refusal> {
-    let holder = fixture.acquire(Task::Locate(LocatorTask::Build));
+    let holder = fixture.acquire(Task::Locate(RunTask::Build));
     let shape = Shape { pages: 1, shard_bits: 0, row_bits: 0 };
     let run = Run { cover: cover.into(), shape, shards: vec![holder.name()], checksum: checksum(&[(hash, 0)]) };
-    fixture.commit(&holder, Work::Locate(LocatorWork::Run(run)))
+    fixture.commit(&holder, Work::Locate(RunWork::Run(run)))
 }
 
 fn add_shard(fixture: &mut Fixture, merge: MergeId, nth: u32, pages: &[(u64, u32)]) {
-    let holder = fixture.acquire(Task::Locate(LocatorTask::Shard(merge, nth)));
-    fixture.commit(&holder, Work::Locate(LocatorWork::Shard(holder.name(), checksum(pages)))).unwrap();
+    let holder = fixture.acquire(Task::Locate(RunTask::Shard(merge, nth)));
+    fixture.commit(&holder, Work::Locate(RunWork::Shard(holder.name(), checksum(pages)))).unwrap();
 }
 
 fn uncovered(fixture: &Fixture) -> Vec<Span> {
@@ -43,7 +44,7 @@ fn indexed() -> Fixture {
 fn begin_merge(fixture: &mut Fixture) -> Result<MergeId, Refusal> {
     let (inputs, shape) =
         (fixture.state.locator.by_id.keys().copied().collect(), Shape { pages: 2, shard_bits: 1, row_bits: 0 });
-    fixture.run(Command::Locator(LocatorChange::Merge { inputs, shape }))?;
+    fixture.run(Command::Locator(RunChange::Merge { inputs, shape }))?;
     Ok(fixture.state.revision)
 }
 
@@ -65,7 +66,7 @@ fn a_merge_replaces_its_inputs_with_its_last_shard() {
     assert_eq!(begin_merge(&mut fixture), Err(Refusal::Taken));
     add_shard(&mut fixture, merge, 1, &[(3, 0)]);
     assert_eq!(fixture.state.locator.by_id, before.locator.by_id);
-    assert_eq!(fixture.try_acquire("a", Some(Task::Locate(LocatorTask::Shard(merge, 1)))).err(), Some(Refusal::Taken));
+    assert_eq!(fixture.try_acquire("a", Some(Task::Locate(RunTask::Shard(merge, 1)))).err(), Some(Refusal::Taken));
     add_shard(&mut fixture, merge, 0, &[(5, 1)]);
     let runs: Vec<_> = fixture.state.locator.by_id.values().map(|run| (run.cover.clone(), run.shards.len())).collect();
     assert_eq!(runs, [(vec![span(0, 100), span(128, 150)], 2)]);
@@ -88,9 +89,9 @@ fn a_discarded_run_takes_its_merge_and_no_other_run() {
     let mut fixture = indexed();
     let (before, merge) = (fixture.state.clone(), begin_merge(&mut fixture).unwrap());
     add_shard(&mut fixture, merge, 0, &[(3, 0)]);
-    let late = fixture.acquire(Task::Locate(LocatorTask::Shard(merge, 1)));
-    fixture.run(Command::Locator(LocatorChange::Discard(span(130, 131)))).unwrap();
-    let work = Work::Locate(LocatorWork::Shard(late.name(), checksum(&[(5, 1)])));
+    let late = fixture.acquire(Task::Locate(RunTask::Shard(merge, 1)));
+    fixture.run(Command::Locator(RunChange::Discard(span(130, 131)))).unwrap();
+    let work = Work::Locate(RunWork::Shard(late.name(), checksum(&[(5, 1)])));
     assert_eq!(fixture.commit(&late, work), Err(Refusal::Taken));
     assert_eq!(uncovered(&fixture), [span(10, 64), span(100, 300)]);
     assert_eq!(fixture.state.files.all().len(), before.files.all().len() - 1);

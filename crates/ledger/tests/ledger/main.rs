@@ -1,5 +1,6 @@
 //! The pure state machine, driven by commands over a small made-up chain.
 
+mod accounts;
 mod admin_changes;
 mod archived;
 mod backfill;
@@ -9,7 +10,6 @@ mod decoders;
 mod failure_detector;
 mod files;
 mod fixture;
-mod index;
 mod leases;
 mod locator;
 mod merkle;

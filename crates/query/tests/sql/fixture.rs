@@ -246,7 +246,7 @@ impl Cluster {
             let named = vec![(records, sealed.records), (events, sealed.events)];
             files.extend(self.store.put(named, Priority::Bulk).await.unwrap());
             let decodings = [(decoders.active, sealed.outcomes[0].decoding(events))].into();
-            segments.push(Segment { summary: sealed.summary, records, events, decodings, index: None });
+            segments.push(Segment { summary: sealed.summary, records, events, decodings, index: None, legs: None });
         }
         (files, segments)
     }

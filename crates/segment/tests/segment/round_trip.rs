@@ -96,7 +96,7 @@ async fn simulated_blocks_and_checkpoints() {
     let outcomes = &sealed.outcomes[0];
     assert!(outcomes.decoded > 0 && outcomes.no_abi > 0 && outcomes.failed > 0);
     let contracts = &stored.view.contracts;
-    let (_, apart) = segment::redecode(&sealed.summary, &sealed.events, &*chain.decoder, contracts).unwrap();
+    let (_, apart, _) = segment::redecode(&sealed.summary, &sealed.events, &*chain.decoder, contracts).unwrap();
     let outcomes = [None, Some(apart)].map(|file| (chain.decoder.clone(), file));
     verify(&stored.segment, &sealed.records, &sealed.events, &outcomes, contracts).unwrap();
     let again = seal(&chain.blocks, &offered, std::slice::from_ref(&chain.decoder)).unwrap();

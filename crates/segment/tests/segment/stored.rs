@@ -34,8 +34,14 @@ impl Stored {
         view.contracts = contracts.clone();
         let holder = name(if outcomes.is_some() { 2 } else { 1 });
         let decodings = sealed.outcomes.iter().map(|it| (it.version, it.decoding(holder))).collect();
-        let segment =
-            Segment { summary: sealed.summary.clone(), records: name(0), events: name(1), decodings, index: None };
+        let segment = Segment {
+            summary: sealed.summary.clone(),
+            records: name(0),
+            events: name(1),
+            decodings,
+            index: None,
+            legs: None,
+        };
         Self { store, view: view.into(), segment: segment.into() }
     }
 

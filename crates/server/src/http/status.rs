@@ -93,7 +93,7 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
 
 pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let stalled = stalled(node, &view);
-    let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
+    let index_backlog = node.holdings.backlog().await + accounts::backlog(&view) + locator::backlog(&view);
     let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
@@ -194,7 +194,7 @@ fn describe_lease(lease: &ledger::Lease) -> LeaseStatus {
         Task::Tip => ("tip", None),
         Task::Rewrite(span) => ("rewrite", Some(span)),
         Task::Decode(_, span) => ("decode", Some(span)),
-        Task::Index(_) => ("index", None),
+        Task::Index(_) | Task::Accounts(..) => ("index", None),
         Task::Locate(_) => ("locate", None),
         Task::Copy => ("copy", None),
         Task::Archive => ("archive", None),

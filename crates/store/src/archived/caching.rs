@@ -248,7 +248,7 @@ impl Planner {
         for (&block, segment) in log.segments.iter().take(if files.is_empty() { 0 } else { usize::MAX }) {
             let is_index_or_recent = block >= log.frontier - log.frontier / RECENT;
             // Records are a sixtieth of history, and every answer names its block's hash.
-            for id in segment.history_files().filter(|id| *id != segment.records) {
+            for id in segment.files().filter(|id| *id != segment.records) {
                 files.entry(id).and_modify(|(worth, _)| {
                     (worth.class, worth.block) = (Class { is_index_or_recent, is_index: false, ..worth.class }, block);
                 });

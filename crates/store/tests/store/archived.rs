@@ -33,9 +33,9 @@ impl Cluster {
         let files = self.store("n1").put(vec![(records, noise(9)), (events, bytes.clone())], Priority::Bulk).await;
         let (Task::Range(span) | Task::Rewrite(span)) = grant.lease().task else { unreachable!() };
         let summary = Summary::of(headers(span.end)[span.start as usize..].iter().map(|it| (it, 0, it.content_hash)));
-        let decoding = ledger::Decoding { outcomes: events, decoded: 0, no_abi: 0, failed: 0 };
+        let decoding = ledger::Decoding { outcomes: events, decoded: 0, no_abi: 0, failed: 0, legs: None };
         let decodings = [(Default::default(), decoding)].into();
-        let segments = vec![Segment { summary: summary.unwrap(), records, events, decodings, index: None }];
+        let segments = vec![Segment { summary: summary.unwrap(), records, events, decodings, index: None, legs: None }];
         let work = match grant.lease().task {
             Task::Rewrite(_) => Work::Rewrite(segments),
             _ => Work::Range { through: span.end, segments, checkpoints: vec![checkpoint(span.end)], gaps: Vec::new() },

@@ -37,8 +37,9 @@ impl Catalogue {
             stored_content: none,
         };
         let decodings =
-            [(DecoderVersion(0), Decoding { outcomes: file, decoded: events, no_abi: 0, failed: 0 })].into();
-        let segment = Segment { summary, records: file, events: file, decodings, index: None };
+            [(DecoderVersion(0), Decoding { outcomes: file, decoded: events, no_abi: 0, failed: 0, legs: None })]
+                .into();
+        let segment = Segment { summary, records: file, events: file, decodings, index: None, legs: None };
         self.state.log.segments.insert(span.start, Arc::new(segment));
     }
 

@@ -239,14 +239,12 @@ async fn until_runs_merge(site: &Site) -> Result<()> {
 
 async fn has_everything(site: &Site, manifest: &Manifest, profile: &str) -> Result<()> {
     let state = recorded(site).await?;
-    let has_patch = |is_recount| state.index.patches.iter().any(|patch| patch.series.recount.is_some() == is_recount);
+    let has_runs = |family| !state.accounts.of(family).by_id.is_empty();
     let is_copied =
         |kind| manifest.nodes.iter().any(|node| files_under(&node.dir.join("query-log.copies").join(kind)) > 0);
     let things = [
         ("dictionary", !state.contracts.is_empty()),
-        ("rollup", profile != CORVID || !state.index.levels[0].is_empty()),
-        ("patch", has_patch(false)),
-        ("recount", has_patch(true)),
+        ("run of legs", state.families().into_keys().all(has_runs)),
         ("session", !state.access.sessions.people.is_empty() && !state.access.sessions.short_lived.is_empty()),
         ("sign-out", !state.access.sessions.signed_out.is_empty()),
         ("period with pins", state.periods.iter().any(|period| period.pins.is_some())),

@@ -1,15 +1,16 @@
-//! The ledger's part of the holdings index. The index is derived data: it never gates W, and whatever it lacks is read
-//! from the stored events instead.
+//! The holdings index of 0.3.0 to 0.6.0, frozen. The upgrade drops it, but until then it decides which commits of an old
+//! log are refused, and when a decoder takes over.
 //!
-//! Each segment brings a file with the legs of every registered fund. Above those stand levels of rollups, each the sum
-//! of a few spans from the level below. Rollups cover only settled blocks, whose transfers never change, so they stay
-//! true when segments are rewritten or their borders move. What came too late for those files is in `patch`.
+//! Each segment brought a file with the legs of every fund. Above those stood levels of rollups, and beside them `patch`es.
+
+mod patch;
 
 use crate::command::require;
-use crate::patch::{Patch, Patches, Series, Sum};
-use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal};
+use crate::runs::ALL_BLOCKS;
+use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal, State, Task};
 use corvid::{Height, Span};
 use imbl::{OrdMap, OrdSet};
+use patch::{Patch, Patches, Series, Sum};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -24,12 +25,6 @@ pub struct SegmentIndex {
     pub funds: FundsVersion,
     /// The version under which it counts undecoded events. Its balances hold for any.
     pub decoder: DecoderVersion,
-}
-
-impl SegmentIndex {
-    pub fn files(&self) -> impl Iterator<Item = FileId> {
-        [self.file].into_iter()
-    }
 }
 
 /// The funds of registry version `at` whose definitions date from the versions in `since`.
@@ -47,10 +42,6 @@ pub struct Cohort {
 pub struct LeftOut(OrdMap<FundsVersion, OrdSet<String>>);
 
 impl LeftOut {
-    pub fn has(&self, fund: &str, since: FundsVersion) -> bool {
-        self.0.get(&since).is_some_and(|funds| funds.contains(fund))
-    }
-
     fn add(&mut self, funds: Vec<(String, FundsVersion)>) {
         for (fund, since) in funds {
             self.0.entry(since).or_default().insert(fund);
@@ -135,7 +126,7 @@ impl IndexWork {
     /// The files that it refers to, which must be exactly those that its commit lists.
     pub(crate) fn files(&self) -> Vec<FileId> {
         match self {
-            IndexWork::Segment(index) => index.files().collect(),
+            IndexWork::Segment(index) => vec![index.file],
             IndexWork::Rollup(part) => part.file_ids().collect(),
             IndexWork::Patch(patch) => patch.file_ids().collect(),
             IndexWork::Join(sum) => vec![sum.file],
@@ -152,10 +143,6 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn rollup_at(&self, level: usize, block: Height) -> Option<&Arc<Rollup>> {
-        self.levels[level].get_prev(&block).map(|(_, rollup)| rollup).filter(|rollup| rollup.span.contains(block))
-    }
-
     /// Applies finished work, and returns the files that it replaces.
     pub(crate) fn commit(
         &mut self,
@@ -171,7 +158,7 @@ impl Index {
             (IndexTask::Segment(_), IndexWork::Segment(index)) => {
                 let segment = log.segments.get_mut(&span.start).filter(|segment| segment.span() == span);
                 let old = Arc::make_mut(segment.ok_or(Refusal::Taken)?).index.replace(index);
-                Ok(old.iter().flat_map(SegmentIndex::files).collect())
+                Ok(old.iter().map(|old| old.file).collect())
             }
             (IndexTask::Rollup { level: level @ 0..LEVELS, .. }, IndexWork::Rollup(part)) => {
                 check_shards(&part)?;
@@ -220,22 +207,43 @@ impl Index {
         }
         dropped
     }
+}
 
-    /// Drops each part that has a file which `is_gone`, and the rollups above such a rollup. Returns their files.
-    pub(crate) fn drop_files(&mut self, is_gone: impl Fn(FileId) -> bool, log: &mut IngestLog) -> Vec<FileId> {
-        let mut dropped = Self::default().discard(Span::new(0, Height::MAX), &is_gone, log);
-        dropped.extend(self.patches.remove(|patch| patch.file_ids().any(&is_gone)));
-        let mut holes = Vec::<Span>::new();
-        for rollups in &mut self.levels {
-            for rollup in rollups.clone().values() {
-                if rollup.part.file_ids().any(&is_gone) || holes.iter().any(|hole| hole.overlaps(rollup.span)) {
-                    rollups.remove(&rollup.span.start);
-                    dropped.extend(rollup.part.file_ids());
-                    holes.push(rollup.span);
-                }
+impl State {
+    pub(crate) fn discard_holdings_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
+        self.take_holdings_index(span, is_doubted);
+        self.index_generation = self.index_generation.next();
+    }
+
+    pub(crate) fn drop_holdings_index(&mut self) {
+        self.take_holdings_index(ALL_BLOCKS, |_| true);
+        self.left_out = LeftOut::default();
+    }
+
+    fn take_holdings_index(&mut self, span: Span, is_doubted: impl Fn(FileId) -> bool) {
+        self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
+        let dropped = self.index.discard(span, is_doubted, &mut self.log);
+        self.files.unlist(dropped, self.revision);
+    }
+
+    pub(crate) fn drop_recounts_before(&mut self, version: DecoderVersion) {
+        let superseded = self.index.patches.remove(|patch| patch.series.recount.is_some_and(|it| it < version));
+        self.files.unlist(superseded, self.revision);
+    }
+
+    pub(crate) fn is_recounted(&self, decoder: DecoderVersion, most_uncounted: u64) -> bool {
+        let (mut block, mut uncounted) = (0, 0);
+        while block < self.log.watermark_end() && uncounted <= most_uncounted {
+            if let Some(patch) = self.index.patches.at(Some(decoder), FundsVersion(0), block) {
+                block = patch.span().end;
+                continue;
             }
+            let segment = self.log.segment_at(block).expect("certified blocks are stored");
+            // One with no file of the index is read from its events under any version.
+            uncounted += segment.index.as_ref().map_or(0, |_| segment.summary.stored_events);
+            block = segment.span().end;
         }
-        dropped
+        uncounted <= most_uncounted
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A patch is an index of its own for some versions' funds, so its size follows from their events alone.
 
+use super::LEVELS;
 use crate::command::require;
-use crate::index::{Cohort, LEVELS};
 use crate::{DecoderVersion, FileId, FundsVersion, Refusal};
 use corvid::{Height, Span};
 use imbl::OrdMap;
@@ -65,18 +65,8 @@ impl Patch {
         Span::new(self.legs[0].span.start, self.legs[self.legs.len() - 1].span.end)
     }
 
-    pub fn cohort(&self) -> Cohort {
-        Cohort { at: self.at, since: self.series.first..self.series.end }
-    }
-
     pub fn file_ids(&self) -> impl Iterator<Item = FileId> + '_ {
         self.legs.iter().chain(&self.sums).map(|tile| tile.file)
-    }
-
-    /// The tiles of legs that overlap `span`.
-    pub fn legs_in(&self, span: Span) -> &[Tile] {
-        let rest = &self.legs[self.legs.partition_point(|tile| tile.span.end <= span.start)..];
-        &rest[..rest.partition_point(|tile| tile.span.start < span.end)]
     }
 }
 

@@ -1,0 +1,196 @@
+//! The runs of the index by account, held against the legs of the simulated chain.
+
+use crate::rig::{HISTORY, Rig, node};
+use accounts::{Family, Leg, Upkeep, UpkeepConfig};
+use corvid::{Address, Span};
+use ingest::Parts;
+use ledger::runs::RunChange;
+use ledger::{Abi, Command, DecoderVersion, Grant, Ledger, State, Task, Work};
+use runs::MergePolicy;
+use serde_json::json;
+use std::sync::Arc;
+use std::time::Duration;
+use store::{MemoryStore, Store};
+
+const NEVER: Duration = Duration::from_secs(3600);
+const BLOCKS: u64 = 1024;
+
+/// A run for each segment, and no merges.
+fn unmerged() -> UpkeepConfig {
+    UpkeepConfig { run_weight: 1, quiet: NEVER, patience: NEVER, ..accounts::upkeep_config(1) }
+}
+
+fn eager() -> UpkeepConfig {
+    let merges = MergePolicy { large_entries: 4000, growth: 3, urgent_runs: 20 };
+    UpkeepConfig { quiet: Duration::ZERO, merges, ..unmerged() }
+}
+
+/// Runs ingest with an index whose files go to `store`.
+fn run(rig: &Rig, config: UpkeepConfig, store: &Arc<MemoryStore>) {
+    let accounts = Some(Upkeep::start(config, rig.ledger.clone(), store.clone()));
+    Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
+}
+
+/// Sixteen segments.
+async fn history() -> Rig {
+    let mut rig = Rig::new(1, &format!("block_time_ms = 3_600_000\nhistory_blocks = {BLOCKS}")).await;
+    (rig.sizes.range_events, rig.sizes.least_range_events) = (500, 500);
+    rig
+}
+
+/// It has none of the events, so whatever its index covers has come from memory.
+fn apart(rig: &Rig) -> Arc<MemoryStore> {
+    MemoryStore::new(rig.ledger.clone())
+}
+
+fn covers(view: &State, end: u64) -> bool {
+    let is_whole = |family| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_none();
+    view.log.watermark_end() >= end && view.families().into_keys().all(is_whole)
+}
+
+fn runs(view: &State) -> usize {
+    view.accounts.of(Family::Balances).by_id.len()
+}
+
+/// Each run has exactly the legs that the chain has in its blocks.
+async fn holds_the_chains_legs(rig: &Rig, store: &MemoryStore, view: &State) {
+    for (family, runs) in view.accounts.iter() {
+        let version = if let Family::Undecoded(version) = family { version } else { view.decoders.active };
+        let (decoders, mut count) = ([segment::Decoder::of(&view.decoders, version).unwrap()], 0);
+        for run in runs.by_id.values() {
+            let [mut expected, mut stored]: [Vec<(Address, Leg)>; 2] = Default::default();
+            for &span in &run.cover {
+                let sealed = segment::seal(&Vec::from_iter(rig.sim.blocks(span)), &[], &decoders).unwrap();
+                accounts::each_leg(&sealed.transfers, family, |account, leg| expected.push((*account, *leg)));
+            }
+            for &shard in &run.shards {
+                let bytes = store.read_all(view.files.get(shard).unwrap()).await.unwrap();
+                let take = |account: &Address, leg: &Leg| stored.push((*account, *leg));
+                accounts::format::each_stored_leg(&bytes, &view.contracts, take).unwrap();
+            }
+            [&mut expected, &mut stored].into_iter().for_each(|legs| legs.sort_unstable());
+            assert!(expected == stored, "{family:?} in {:?}", run.cover);
+            count += stored.len();
+        }
+        assert!(count > 0, "{family:?}");
+    }
+}
+
+#[tokio::test]
+async fn backfill_waits_for_memory_rather_than_read_its_legs_again_and_merging_keeps_every_one() {
+    let rig = history().await;
+    let store = apart(&rig);
+    run(&rig, eager(), &store);
+    let is_done = |view: &State| covers(view, BLOCKS) && runs(view) < 5 && accounts::backlog(view) == 0;
+    holds_the_chains_legs(&rig, &store, &*rig.until("merged", is_done).await).await;
+}
+
+#[tokio::test]
+async fn backfill_takes_no_range_while_the_index_has_no_room() {
+    let rig = history().await;
+    // A node that has no incarnation yet writes nothing.
+    let idle = ledger::LocalLedger::new(node("idle", "", true));
+    idle.vitals().set_incarnation(Default::default());
+    let accounts = Upkeep::start(unmerged(), idle.clone(), apart(&rig));
+    let collector = accounts::format::Collector::new(&Default::default(), DecoderVersion(0));
+    let (mut collector, span) = (collector, Span::new(0, 64));
+    let decoders = [segment::Decoder::of(&Default::default(), DecoderVersion(0)).unwrap()];
+    collector.add(&segment::seal(&Vec::from_iter(rig.sim.blocks(span)), &[], &decoders).unwrap().transfers);
+    let offers = collector.finish(span, None).map(|batch| accounts.offer(batch, Default::default()));
+    Rig::run(Parts { accounts: Some(accounts), ..rig.parts(rig.ledger.clone()) });
+    rig.until("made history pending", |view| view.log.frontier == BLOCKS).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(rig.ledger.view().log.fresh_ranges().map(|range| range.len()).sum::<u64>(), BLOCKS);
+    drop(offers);
+    rig.certifies(BLOCKS).await;
+}
+
+#[tokio::test]
+async fn the_last_legs_of_a_backfill_do_not_wait_for_more() {
+    let rig = history().await;
+    let store = apart(&rig);
+    run(&rig, UpkeepConfig { run_weight: 1 << 40, longest_wait: NEVER, ..unmerged() }, &store);
+    let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    assert_eq!(runs(&view), 1);
+    holds_the_chains_legs(&rig, &store, &view).await;
+}
+
+#[tokio::test]
+async fn segments_without_fingerprints_are_measured_and_indexed_with_no_source() {
+    let rig = history().await;
+    rig.start();
+    let sealed = rig.certifies(BLOCKS).await;
+    rig.control_all("down", json!({})).await;
+    let settled = |view: &State| Vec::from_iter(view.log.segments_in(Span::new(0, BLOCKS)).cloned());
+    for segment in settled(&sealed) {
+        rig.ledger.apply(Command::DiscardIndex { span: segment.span(), file: Some(segment.events) }).unwrap();
+    }
+    assert_eq!(accounts::backlog(&rig.ledger.view()), 2 * settled(&sealed).len() as u64);
+    Upkeep::start(unmerged(), rig.ledger.clone(), rig.store.clone());
+    let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    assert_eq!(settled(&view), settled(&sealed), "the stored events measure as the sealed ones did");
+    holds_the_chains_legs(&rig, &rig.store, &view).await;
+}
+
+#[tokio::test]
+async fn a_worker_that_is_up_and_does_nothing_has_its_segments_indexed_by_another() {
+    let rig = history().await;
+    rig.start();
+    rig.certifies(BLOCKS).await;
+    let config = UpkeepConfig { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..unmerged() };
+    Upkeep::start(config, rig.ledger.join(node("z-other", "", true)), rig.store.clone());
+    rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+}
+
+#[tokio::test]
+async fn a_lost_run_is_built_again_although_compaction_has_joined_its_blocks_to_others() {
+    let rig = history().await;
+    run(&rig, unmerged(), &rig.store);
+    let before = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    let parts = Vec::from_iter(before.log.segments.values().take(3).map(|it| it.span()));
+    let (span, decoder) = (Span::new(0, parts[2].end), segment::Decoder::of(&before.decoders, DecoderVersion(0)));
+    let sealed = segment::seal(&Vec::from_iter(rig.sim.blocks(span)), &[], &[decoder.unwrap()]).unwrap();
+    let grant = Grant::acquire(&(rig.ledger.clone() as Arc<dyn Ledger>), Some(Task::Rewrite(span))).await.unwrap();
+    let rewrite = |files: &mut store::NewFiles<'_>| {
+        let (summary, records, events) =
+            (sealed.summary.clone(), files.add(&sealed.records), files.add(&sealed.events));
+        let decodings = [(DecoderVersion(0), sealed.outcomes[0].decoding(events))].into();
+        Work::Rewrite(vec![ledger::Segment { summary, records, events, decodings, index: None, legs: None }])
+    };
+    (rig.store.clone() as Arc<dyn Store>).publish(&grant, store::Priority::Bulk, &[], rewrite).await.unwrap();
+
+    // Two holes in one segment, and one between them in the other family.
+    let over = |part| before.accounts.of(Family::Balances).by_id.iter().find(|it| it.1.cover == [part]).unwrap().0;
+    let lost = [*over(parts[0]), *over(parts[2])];
+    lost.into_iter().for_each(|run| rig.lose(run));
+    rig.ledger.apply(Command::Accounts(Family::Undecoded(DecoderVersion(0)), RunChange::Discard(parts[1]))).unwrap();
+    let is_rebuilt = |view: &State| covers(view, BLOCKS) && lost.iter().all(|&id| view.files.get(id).is_none());
+    let after = rig.until("rebuilt them", is_rebuilt).await;
+    assert_eq!(after.index_generation, before.index_generation);
+    holds_the_chains_legs(&rig, &rig.store, &after).await;
+}
+
+#[tokio::test]
+async fn a_new_decoder_gets_its_runs_from_decoding_and_the_old_ones_go() {
+    let rig = history().await;
+    let store = apart(&rig);
+    run(&rig, unmerged(), &store);
+    let before = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    let (name, json) = rig.sim.abis().remove(0);
+    rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    let after = rig.until("took over", |view| view.decoders.active == DecoderVersion(1) && covers(view, BLOCKS)).await;
+    assert!(after.accounts.iter().map(|it| it.0).eq([Family::Balances, Family::Undecoded(DecoderVersion(1))]));
+    assert_eq!(after.accounts.of(Family::Balances), before.accounts.of(Family::Balances));
+    holds_the_chains_legs(&rig, &store, &after).await;
+}
+
+#[tokio::test]
+async fn a_forking_tip_is_covered_from_memory_as_it_settles_and_its_runs_stay_few() {
+    let rig = Rig::new(1, "block_time_ms = 10\nfork_rate = 0.05").await;
+    run(&rig, UpkeepConfig { run_weight: 1 << 30, ..eager() }, &rig.store);
+    let end = HISTORY + 64 * 9;
+    rig.until("covered the tip", |view| covers(view, end)).await;
+    rig.control_all("down", json!({})).await;
+    let view = rig.until("merged", |view| covers(view, end) && runs(view) <= 5).await;
+    holds_the_chains_legs(&rig, &rig.store, &view).await;
+}

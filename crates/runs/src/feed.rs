@@ -1,0 +1,115 @@
+//! Reads from the stored events what is in nobody's memory: after a crash, a loss, a discard or an upgrade.
+
+use crate::schedule::{self, awaits_compaction, is_backfilling};
+use crate::{Index, LONGEST_REST, REST_FACTOR, Upkeep};
+use corvid::{Height, Span};
+use futures::{FutureExt, StreamExt, stream};
+use jobs::Stalls;
+use ledger::runs::is_settled;
+use ledger::{IngestLog, NodeName, Segment, State};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The segments of each family that a node takes up from one look, for each of its threads.
+const SEGMENTS_PER_LOOK: usize = 64;
+
+/// The first segments without a run, among which it looks for another node's that are not being done.
+const WATCHED_SEGMENTS: usize = 1024;
+
+/// Some blocks of a segment, with the families that lack just those.
+type Reads<'a, Family> = BTreeMap<Span, (&'a Segment, Vec<Family>)>;
+
+/// What one look leaves for the next.
+struct Feed<Family> {
+    /// The log as it was at least one patience ago.
+    old: IngestLog,
+    /// The log as it was when `old` was last moved on.
+    recent: (IngestLog, Instant),
+    last_busy: Instant,
+    /// Where to go on, so that segments which cannot be read do not keep the later ones waiting.
+    resume: Height,
+    /// For how long each worker has had the same first segment to read.
+    stalls: Stalls<(Family, NodeName), Span>,
+}
+
+impl<I: Index> Upkeep<I> {
+    /// Feeds the intake with this node's share.
+    pub(crate) async fn index_stored(&self, index: &I) {
+        let now = Instant::now();
+        let recent = (self.ledger.view().log.clone(), now);
+        let mut feed = Feed { old: IngestLog::default(), recent, last_busy: now, resume: 0, stalls: Stalls::default() };
+        loop {
+            let (view, started) = (self.ledger.view(), Instant::now());
+            let mine = self.look(&mut feed, &view, started);
+            let (looked_for, is_more, is_busy) = (started.elapsed(), feed.resume > 0, is_backfilling(&view));
+            self.intake.set_fed(!mine.is_empty());
+            let read = |(span, (segment, families))| self.feed(index, &view, segment, span, families).boxed();
+            let reads = Vec::from_iter(mine.into_iter().map(read));
+            let fed: Vec<bool> = stream::iter(reads).buffer_unordered(self.config.threads + 1).collect().boxed().await;
+            self.intake.set_fed(is_more);
+            drop(view);
+            if fed.contains(&false) {
+                sleep(LONGEST_REST).await;
+            } else if !is_more {
+                self.rest(if is_busy { LONGEST_REST / 4 / REST_FACTOR } else { Duration::ZERO } + looked_for).await;
+            }
+        }
+    }
+
+    /// The next blocks that this node should read.
+    fn look<'a>(&self, feed: &mut Feed<I::Family>, view: &'a State, now: Instant) -> Reads<'a, I::Family> {
+        if now - feed.recent.1 >= self.config.patience {
+            feed.old = std::mem::replace(&mut feed.recent, (view.log.clone(), now)).0;
+        }
+        let is_busy = is_backfilling(view);
+        feed.last_busy = if is_busy { now } else { feed.last_busy };
+        // A worker that is no store owns none of what it sealed, and needs a moment to write it.
+        let is_sealed_here = view.nodes.iter().all(|node| node.info.roles.store || !node.info.roles.worker);
+        let is_over = !is_busy && (is_sealed_here || now - feed.last_busy > LONGEST_REST);
+        let (workers, families, old) = (&Vec::from_iter(view.workers()), I::families(view), &feed.old);
+        let due = |family, blocks| {
+            let is_due = move |&(segment, span): &(&Arc<Segment>, Span)| {
+                (is_over && !awaits_compaction(view, segment))
+                    || self.config.patience.is_zero()
+                    || is_settled(old, span)
+            };
+            let due = schedule::unindexed::<I>(view, family, blocks).filter(is_due);
+            due.filter_map(move |(segment, span)| Some((schedule::indexer(view, workers, segment)?, segment, span)))
+        };
+        let heads = families.iter().flat_map(|&(family, end)| {
+            let first = due(family, Span::new(0, end)).take(WATCHED_SEGMENTS);
+            first.map(move |(owner, _, span)| ((family, owner.clone()), span))
+        });
+        feed.stalls.observe(heads, now);
+
+        // A node's own batches may wait so long to be written, and must then be written.
+        let patience = self.config.longest_wait + self.config.patience.max(LONGEST_REST);
+        let (most, mut mine, mut end) = (SEGMENTS_PER_LOOK * self.config.threads, Reads::new(), None::<Height>);
+        for &(family, family_end) in &families {
+            let is_mine = |&(owner, _, span): &(&NodeName, _, Span)| {
+                let stall = feed.stalls.of(&(family, owner.clone()), now);
+                let falls_here = || {
+                    let others = jobs::worker_order(view, span.start).into_iter().filter(|&it| it != owner);
+                    jobs::falls_to(self.here(), &Vec::from_iter([owner].into_iter().chain(others)), stall, patience)
+                };
+                (owner == self.here() || (stall >= patience && falls_here())) && !self.intake.has(family, span)
+            };
+            let own = due(family, Span::new(feed.resume, family_end)).filter(is_mine).take(most);
+            for (count, (_, segment, span)) in (1..).zip(own) {
+                mine.entry(span).or_insert((&**segment, Vec::new())).1.push(family);
+                end = if count == most { Some(end.map_or(span.end, |end| end.min(span.end))) } else { end };
+            }
+        }
+        mine.retain(|span, _| end.is_none_or(|end| span.start < end));
+        feed.resume = end.unwrap_or(0);
+        mine
+    }
+
+    async fn feed(&self, index: &I, view: &State, segment: &Segment, span: Span, families: Vec<I::Family>) -> bool {
+        self.until_room().await;
+        let batches = store::in_background(index.read(view, segment, span, &families)).await;
+        self.report("read a segment", batches.map(|all| all.into_iter().for_each(|it| self.intake.add(it, None))))
+    }
+}

@@ -1,0 +1,202 @@
+//! Holds the entries of the segments that this node seals or reads, and writes them as runs.
+
+use crate::{Batch, Error, Index, LONGEST_REST, Spans, Upkeep, schedule};
+use corvid::{B256, Span};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledger::runs::{RunTask, is_settled};
+use ledger::{Grant, State, Task, View};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+/// How often at most a node that holds entries looks whether it is time to write them, or whether it has room again.
+const POLL: Duration = Duration::from_millis(5);
+
+/// Keeps a sealed segment's batch in memory until the segment's commit has been tried.
+pub struct Offer(Arc<()>);
+
+pub(crate) struct Intake<I: Index> {
+    held: Mutex<Held<I>>,
+    news: Notify,
+}
+
+struct Held<I: Index> {
+    waiting: Vec<Waiting<I::Batch>>,
+    /// The claims and weights of the batches that are being written.
+    writing: Vec<Claim<I::Family>>,
+    /// Whether more entries are being read from the store.
+    is_fed: bool,
+}
+
+type Claim<Family> = (Family, Span, u64);
+
+struct Waiting<B> {
+    batch: B,
+    /// The hash of its last block and its [`Offer`], until the ledger shows that those are the settled blocks.
+    unconfirmed: Option<(B256, Weak<()>)>,
+    since: Instant,
+}
+
+impl<I: Index> Default for Intake<I> {
+    fn default() -> Self {
+        Self { held: Mutex::new(Held { waiting: Vec::new(), writing: Vec::new(), is_fed: false }), news: Notify::new() }
+    }
+}
+
+fn claim_of<F>(batch: &impl Batch<F>) -> Claim<F> {
+    (batch.family(), batch.claim(), batch.weight())
+}
+
+impl<I: Index> Held<I> {
+    fn claims(&self) -> impl Iterator<Item = Claim<I::Family>> {
+        self.waiting.iter().map(|it| claim_of(&it.batch)).chain(self.writing.iter().copied())
+    }
+
+    fn weight(&self) -> u64 {
+        self.claims().map(|(.., weight)| weight).sum()
+    }
+
+    /// Confirms the batches whose segments are settled, and drops those that no run can have.
+    fn sift(&mut self, view: &State, is_offered: impl Fn(&Weak<()>) -> bool) {
+        let families = BTreeMap::from_iter(I::families(view));
+        // By family and first block. They never overlap.
+        let mut ready = BTreeMap::from_iter(self.writing.iter().map(|&(family, it, _)| ((family, it.start), it)));
+        self.waiting.retain_mut(|Waiting { batch, unconfirmed, .. }| {
+            let (family, span, claim) = (batch.family(), batch.span(), batch.claim());
+            if !families.contains_key(&family) || !I::runs(view, family).is_uncovered(span) {
+                return false;
+            }
+            if let Some((last_hash, offer)) = unconfirmed {
+                // The hash of the last block vouches for all before it.
+                let is_stored =
+                    view.log.segment_at(span.last()).is_some() && view.log.hash_before(span.end) == Some(*last_hash);
+                if !(is_stored && is_settled(&view.log, span) && batch.is_usable(view)) {
+                    return is_offered(offer) || (is_stored && span.end > view.log.frontier);
+                }
+                *unconfirmed = None;
+            }
+            let below = ready.range((family, 0)..(family, claim.end)).next_back();
+            let is_kept = below.is_none_or(|(_, other)| !other.overlaps(claim)) && batch.is_usable(view);
+            ready.extend(is_kept.then_some(((family, claim.start), claim)));
+            is_kept
+        });
+    }
+}
+
+impl<I: Index> Intake<I> {
+    pub fn has(&self, family: I::Family, span: Span) -> bool {
+        self.held.lock().claims().any(|(own, claim, _)| own == family && claim.overlaps(span))
+    }
+
+    pub fn set_fed(&self, is_fed: bool) {
+        self.held.lock().is_fed = is_fed;
+        self.news.notify_one();
+    }
+
+    pub fn add(&self, batch: I::Batch, unconfirmed: Option<(B256, Weak<()>)>) {
+        self.held.lock().waiting.push(Waiting { batch, unconfirmed, since: Instant::now() });
+        self.news.notify_one();
+    }
+}
+
+impl<I: Index> Upkeep<I> {
+    /// Takes a batch of a segment that has just been sealed, and that ends in a block with this hash. It is written once
+    /// the ledger has settled those blocks. It is never dropped for lack of memory: see [`Upkeep::until_room`].
+    pub fn offer(&self, batch: I::Batch, last_hash: B256) -> Offer {
+        let offer = Offer(Arc::default());
+        self.intake.add(batch, Some((last_hash, Arc::downgrade(&offer.0))));
+        offer
+    }
+
+    /// Waits until there is memory for more batches. Whoever makes many of them does so before each.
+    pub async fn until_room(&self) {
+        while !self.has_room(&self.intake.held.lock()) {
+            sleep(POLL).await;
+        }
+    }
+
+    /// The tip's batches do not count, since no write can make room of them.
+    fn has_room(&self, held: &Held<I>) -> bool {
+        let at_tip =
+            held.waiting.iter().filter(|it| it.unconfirmed.as_ref().is_some_and(|it| it.1.strong_count() == 0));
+        let weight = held.weight() - at_tip.map(|it| it.batch.weight()).sum::<u64>();
+        weight < self.config.run_weight * (1 + self.config.runs_at_once as u64)
+    }
+
+    pub(crate) async fn write_runs(&self) {
+        self.intake.held.lock().writing.clear();
+        let mut writes = FuturesUnordered::new();
+        loop {
+            let seen = self.ledger.view().revision;
+            while let Some((view, batches)) = self.take_due(writes.len()) {
+                writes.push(self.write(view, batches));
+            }
+            let is_holding = !self.intake.held.lock().waiting.is_empty();
+            let news = async {
+                sleep(POLL).await;
+                tokio::select! {
+                    () = self.intake.news.notified() => {}
+                    _ = self.ledger.view_after(seen), if is_holding => {}
+                    () = sleep(LONGEST_REST / 4), if is_holding => {}
+                }
+            };
+            tokio::select! {
+                Some(()) = writes.next() => {}
+                () = news => {}
+            }
+        }
+    }
+
+    /// The batches of the next run, if a family has enough for one or no more are coming.
+    fn take_due(&self, writes: usize) -> Option<(View, Vec<I::Batch>)> {
+        let mut held = self.intake.held.lock();
+        // The view has the commit of each offer that had ended before it was taken.
+        let offers = held.waiting.iter().filter_map(|it| it.unconfirmed.as_ref()?.1.upgrade());
+        let (_offers, view) = (Vec::from_iter(offers), self.ledger.view());
+        held.sift(&view, |offer| offer.strong_count() > 0);
+
+        let is_sealing = view.leases.iter().any(|it| it.holder == *self.here() && matches!(it.task, Task::Range(_)));
+        let is_idle = !held.is_fed && !is_sealing && !schedule::has_fresh_ranges(&view);
+        let mut ready = BTreeMap::<I::Family, (u64, bool)>::new();
+        for it in held.waiting.iter().filter(|it| it.unconfirmed.is_none()) {
+            let (weight, is_late) = ready.entry(it.batch.family()).or_default();
+            (*weight, *is_late) =
+                (*weight + it.batch.weight(), *is_late || it.since.elapsed() >= self.config.longest_wait);
+        }
+        let is_stuck = writes == 0 && !self.has_room(&held);
+        // Each family's last run goes at once, beside a full one that may be under way.
+        let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
+        ready.retain(|_, &mut (weight, is_late)| is_idle || is_stuck || is_late || weight >= self.config.run_weight);
+        let (family, _) = ready.into_iter().max_by_key(|&(_, (weight, _))| weight).filter(|_| writes < most_writes)?;
+
+        let mut weight = 0;
+        let is_taken = |it: &mut Waiting<I::Batch>| {
+            let is_taken = it.unconfirmed.is_none() && it.batch.family() == family && weight < self.config.run_weight;
+            weight += if is_taken { it.batch.weight() } else { 0 };
+            is_taken
+        };
+        let batches: Vec<I::Batch> = held.waiting.extract_if(.., is_taken).map(|it| it.batch).collect();
+        held.writing.extend(batches.iter().map(claim_of));
+        Some((view, batches))
+    }
+
+    async fn write(&self, view: View, batches: Vec<I::Batch>) {
+        let (family, claims) = (batches[0].family(), Vec::from_iter(batches.iter().map(claim_of)));
+        let cover = Spans::union(batches.iter().map(Batch::span).collect());
+        let writing = async {
+            let built = self.compute(move || I::build(&view, cover, batches)).await?;
+            let publish = async |grant: &Grant| self.publish(grant, &built).await;
+            jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish).await
+        };
+        let result: Result<(), Error> = writing.await;
+        if !matches!(result, Err(Error::Taken)) && !self.report("write a run", result) {
+            // Its blocks are read again once they are let go of.
+            sleep(LONGEST_REST).await;
+        }
+        self.intake.held.lock().writing.retain(|claim| !claims.contains(claim));
+    }
+}

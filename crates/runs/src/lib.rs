@@ -1,0 +1,209 @@
+//! Keeps the runs of an [`Index`] whole and few. The locator and the index by account are both kept so.
+//!
+//! A worker's `intake` turns the entries of what it sealed into runs, the `feed` adds what is in nobody's memory, and
+//! `merges` keep their number down. The `schedule` works out from a view what is owed, and by whom.
+
+mod error;
+mod feed;
+mod intake;
+mod merges;
+mod schedule;
+mod spans;
+
+pub use error::Error;
+pub use intake::Offer;
+pub use schedule::{MergePolicy, backlog, holes, owner_bits};
+pub use spans::{Spans, overlap};
+
+use bytes::Bytes;
+use corvid::{Height, Span};
+use ledger::runs::{Merge, Run, RunChange, RunTask, Runs, Shape, Summed};
+use ledger::{Command, FileId, Grant, Ledger, NodeName, Segment, State, Task, Work};
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::Duration;
+use store::{NewFiles, Priority, Store};
+use tokio::time::{sleep, timeout};
+
+/// Building and merging share the cores evenly with backfill, and give way to everything that someone waits for.
+const NICENESS: i32 = 10;
+
+/// A node looks for work when the ledger has changed, but within these intervals.
+const LEAST_REST: Duration = Duration::from_millis(50);
+const LONGEST_REST: Duration = Duration::from_secs(1);
+
+/// It also rests this many times as long as it took to find nothing.
+const REST_FACTOR: u32 = 100;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cores that it may compute on.
+    pub threads: usize,
+    /// The runs that it builds at once. Memory is needed for one more, which fills meanwhile.
+    pub runs_at_once: usize,
+    /// The [weight](Batch::weight) at which a worker writes a run.
+    pub run_weight: u64,
+    /// How long entries wait in memory for more, while this node has more to seal.
+    pub longest_wait: Duration,
+    /// How long blocks are left to the node that sealed them or to compaction, and a lost file to its stores.
+    pub patience: Duration,
+    /// How long backfill must have been over before runs are merged, so that the first answers go first.
+    pub quiet: Duration,
+    pub merges: MergePolicy,
+}
+
+/// What one index's runs hold, and how the ledger knows them.
+pub trait Index: Send + Sync + Sized + 'static {
+    /// Each has runs of its own.
+    type Family: Copy + Ord + Debug + Send + Sync;
+    type Checksum: Summed + Send + Sync;
+    type Batch: Batch<Self::Family>;
+
+    /// For the log and for threads.
+    const NAME: &str;
+
+    /// Each family with the end of the blocks that it should cover.
+    fn families(view: &State) -> Vec<(Self::Family, Height)>;
+
+    fn runs(view: &State, family: Self::Family) -> &Runs<Self::Checksum>;
+
+    fn task(family: Self::Family, task: RunTask) -> Task;
+
+    fn change(family: Self::Family, change: RunChange) -> Command;
+
+    /// Drops the runs that reach `span`, which may be wrong.
+    fn doubt(family: Self::Family, span: Span) -> Command;
+
+    /// Whether its merges wait for a while after backfill, as long as someone has such a lease.
+    fn yields_to(_: &Task) -> bool {
+        false
+    }
+
+    /// Whether a segment has yet to get something else first, which will bring its batch.
+    fn must_wait(_: &State, _: Self::Family, _: &Segment) -> bool {
+        false
+    }
+
+    /// A batch of `span` for each of `families`, from a segment's stored events.
+    fn read(
+        &self,
+        view: &State,
+        segment: &Segment,
+        span: Span,
+        families: &[Self::Family],
+    ) -> impl Future<Output = Result<Vec<Self::Batch>, Error>> + Send;
+
+    /// Makes a run of batches of one family, which are [usable](Batch::is_usable) in `view`. Pure CPU.
+    fn build(view: &State, cover: Spans, batches: Vec<Self::Batch>) -> Result<Built, Error>;
+
+    /// The shape of a merge of `inputs`, with at least so many bits for its shards. `None` if no run can hold them.
+    fn merged_shape(
+        view: &State,
+        inputs: &[&Run<Self::Checksum>],
+        shard_bits: u8,
+        policy: &MergePolicy,
+    ) -> Option<Shape>;
+
+    /// Makes one shard of a merge.
+    fn merge(
+        &self,
+        view: &State,
+        family: Self::Family,
+        merge: &Merge<Self::Checksum>,
+        shard: u32,
+    ) -> impl Future<Output = Result<Built, Error>> + Send;
+}
+
+/// One family's entries of some blocks, in memory.
+pub trait Batch<Family>: Send + 'static {
+    fn family(&self) -> Family;
+
+    fn span(&self) -> Span;
+
+    /// In proportion to its memory.
+    fn weight(&self) -> u64;
+
+    /// The blocks of which no other batch may be in the same run.
+    fn claim(&self) -> Span {
+        self.span()
+    }
+
+    /// Whether the ledger would take it, given that its blocks are the settled ones and have no run.
+    fn is_usable(&self, _: &State) -> bool {
+        true
+    }
+}
+
+/// A run, or one shard of a merge, whose files are not stored yet.
+pub struct Built {
+    pub shape: Shape,
+    /// Each with its number.
+    pub shards: Vec<(u32, Bytes)>,
+    /// What to commit, given the shards' names.
+    pub work: Box<dyn Fn(Vec<FileId>) -> Work + Send + Sync>,
+}
+
+/// One node's part in keeping an index.
+pub struct Upkeep<I: Index> {
+    config: Config,
+    ledger: Arc<dyn Ledger>,
+    store: Arc<dyn Store>,
+    intake: intake::Intake<I>,
+    threads: rayon::ThreadPool,
+}
+
+impl<I: Index> Upkeep<I> {
+    pub fn new(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Self {
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(config.threads).thread_name(|_| I::NAME.into());
+        let threads = threads.start_handler(|_| runtime::lower_priority(NICENESS));
+        let threads = threads.build().expect("a node can start a thread");
+        Self { config, ledger, store, intake: intake::Intake::default(), threads }
+    }
+
+    /// A worker's background work. It never ends.
+    pub async fn run(&self, index: &I) {
+        while self.ledger.vitals().incarnation().0 == 0 {
+            sleep(LEAST_REST).await;
+        }
+        tokio::join!(self.write_runs(), self.index_stored(index), self.plan(), self.write_shards(index));
+    }
+
+    /// Runs `work` on the index's own threads, among which rayon also shares out whatever it spawns.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = tokio::sync::oneshot::channel();
+        self.threads.spawn(move || drop(sender.send(work())));
+        result.await.expect("the job has run")
+    }
+
+    fn here(&self) -> &NodeName {
+        self.ledger.vitals().node()
+    }
+
+    /// Stores each shard on the owners of its keys, and commits them.
+    async fn publish(&self, grant: &Grant, Built { shape, shards, work }: &Built) -> Result<(), Error> {
+        let owner_bits = owner_bits(&self.ledger.view());
+        let range_of = |shard: u32| u64::from(shard) << 32 << (32 - shape.shard_bits) & !(u64::MAX >> owner_bits);
+        let work = |files: &mut NewFiles<'_>| {
+            work(shards.iter().map(|(shard, bytes)| files.add_keyed(range_of(*shard), bytes)).collect())
+        };
+        Ok(self.store.publish(grant, Priority::Bulk, &[], work).await.map(drop)?)
+    }
+
+    /// Whether the work was done.
+    fn report(&self, work: &str, result: Result<(), Error>) -> bool {
+        match &result {
+            Ok(()) | Err(Error::Taken) => {}
+            Err(error @ (Error::Unavailable(_) | Error::Unlisted)) => {
+                tracing::info!(index = I::NAME, %error, "could not {work}, and will try again")
+            }
+            Err(error) => tracing::error!(index = I::NAME, %error, "could not {work}"),
+        }
+        result.is_ok()
+    }
+
+    async fn rest(&self, looked_for: Duration) {
+        let seen = self.ledger.view().revision;
+        sleep(LEAST_REST.max(looked_for * REST_FACTOR).min(LONGEST_REST)).await;
+        timeout(LONGEST_REST, self.ledger.view_after(seen)).await.ok();
+    }
+}

@@ -1,0 +1,188 @@
+//! Begins merges, writes their shards, and gives up the runs that are lost.
+
+use crate::schedule::{self, is_backfilling};
+use crate::{Error, Index, LONGEST_REST, Upkeep};
+use corvid::Span;
+use jobs::Runner;
+use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
+use ledger::{Command, Loss, State};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// So many segments without a run mean that more runs are coming, and merging waits for those.
+const MANY_UNINDEXED: usize = 256;
+
+/// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
+const MERGE_REST_FACTOR: u32 = 2;
+
+/// For how many quiet periods after backfill merging also waits for the work that it [yields to](Index::yields_to).
+const QUIET_PERIODS_FOR_OTHERS: u32 = 6;
+
+impl<I: Index> Upkeep<I> {
+    /// The first worker begins merges, and discards the runs that are lost.
+    pub(crate) async fn plan(&self) {
+        let (mut last_busy, mut stranded) = (BTreeMap::new(), BTreeMap::new());
+        let (mut last_search, mut last_yield) = (Instant::now(), Instant::now());
+        loop {
+            let (view, now, mut commands) = (self.ledger.view(), Instant::now(), Vec::new());
+            let families = if view.workers().next() == Some(self.here()) { I::families(&view) } else { Vec::new() };
+            last_busy.retain(|family, _| families.iter().any(|(own, _)| own == family));
+            if now - last_search >= LONGEST_REST {
+                let before = std::mem::take(&mut stranded);
+                for &(family, _) in &families {
+                    let lost = self.lost(&view, I::runs(&view, family), &before, &mut stranded);
+                    commands.extend(lost.into_iter().map(|span| I::change(family, RunChange::Discard(span))));
+                }
+                last_search = now;
+            }
+            for (family, end) in families {
+                let mut unindexed = schedule::unindexed::<I>(&view, family, Span::new(0, end));
+                let is_busy = is_backfilling(&view) || unindexed.nth(MANY_UNINDEXED).is_some();
+                let last_busy = last_busy.entry(family).or_insert(now);
+                *last_busy = if is_busy { now } else { *last_busy };
+                let yields = view.leases.iter().any(|lease| I::yields_to(&lease.task));
+                if yields && now - *last_busy < QUIET_PERIODS_FOR_OTHERS * self.config.quiet {
+                    last_yield = now;
+                }
+                let is_quiet = now - last_yield.max(*last_busy) >= self.config.quiet;
+                let least = if is_quiet { 0 } else { schedule::least_inputs::<I>(&view, family, &self.config.merges) };
+                let merge = schedule::next_merge::<I>(&view, family, least, &self.config.merges);
+                commands.extend(merge.map(|(inputs, shape)| I::change(family, RunChange::Merge { inputs, shape })));
+            }
+            let looked_for = now.elapsed();
+            drop(view);
+            self.submit(commands).await;
+            self.rest(looked_for).await;
+        }
+    }
+
+    async fn submit(&self, commands: Vec<Command>) {
+        for command in commands {
+            self.report("change its runs", self.ledger.submit(command).await.map(drop).map_err(Error::from));
+        }
+    }
+
+    /// A block of each run that has lost a file which is not expected back. `stranded` gets since when each has had one.
+    fn lost(
+        &self,
+        view: &State,
+        runs: &Runs<I::Checksum>,
+        before: &BTreeMap<RunId, Instant>,
+        stranded: &mut BTreeMap<RunId, Instant>,
+    ) -> Vec<Span> {
+        let mut lost = Vec::new();
+        for (id, run) in &runs.by_id {
+            let Some(loss) = run.shards.iter().filter_map(|&file| view.file_loss(file)).max() else { continue };
+            let since = *stranded.entry(*id).or_insert(before.get(id).copied().unwrap_or_else(Instant::now));
+            if loss == Loss::Destroyed || since.elapsed() >= 2 * self.config.patience {
+                lost.extend(run.cover.first());
+            }
+        }
+        lost
+    }
+
+    pub(crate) async fn write_shards(&self, index: &I) {
+        let merger = Merger { upkeep: self, index };
+        let runner = Runner::new(&merger);
+        let planner = async {
+            loop {
+                runner.offer(self.own_shards(&self.ledger.view()));
+                self.rest(Duration::ZERO).await;
+            }
+        };
+        runner.run(planner).await
+    }
+
+    /// The newest merges go first: they are small, and keep the tip's runs few.
+    fn own_shards(&self, view: &State) -> Vec<Shard<I::Family>> {
+        let (workers, mut own) = (&Vec::from_iter(view.workers()), Vec::new());
+        for (family, _) in I::families(view) {
+            let runs = I::runs(view, family);
+            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs && !is_backfilling(view);
+            for (&merge, begun) in &runs.merges {
+                let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
+                let mine = open.filter(|&nth| schedule::merger(view, workers, runs, merge, nth) == Some(self.here()));
+                own.extend(mine.map(|nth| Shard { family, merge, nth, is_urgent }));
+            }
+        }
+        own.retain(|shard| view.leases.is_free(&I::task(shard.family, RunTask::Shard(shard.merge, shard.nth))));
+        own.sort_by_key(|shard| std::cmp::Reverse(shard.merge));
+        own
+    }
+}
+
+/// The job of writing one shard of a merge.
+#[derive(Clone, Copy, PartialEq)]
+struct Shard<Family> {
+    family: Family,
+    merge: MergeId,
+    nth: u32,
+    is_urgent: bool,
+}
+
+struct Merger<'a, I: Index> {
+    upkeep: &'a Upkeep<I>,
+    index: &'a I,
+}
+
+impl<I: Index> Merger<'_, I> {
+    async fn write(&self, Shard { family, merge, nth, .. }: Shard<I::Family>) -> Result<(), Error> {
+        let ledger = &self.upkeep.ledger;
+        let writing = jobs::leased(ledger, I::task(family, RunTask::Shard(merge, nth)), async |grant| {
+            let view = ledger.view();
+            let runs = I::runs(&view, family);
+            let begun = runs.merges.get(&merge).ok_or(Error::Taken)?;
+            let inputs = Vec::from_iter(begun.inputs.iter().map(|input| runs.by_id[input].cover[0]));
+            let built = self.index.merge(&view, family, begun, nth).await;
+            drop(view);
+            if built.as_ref().is_err_and(|error| *error == Error::Malformed) {
+                // An input would never be read. They are made again from the stored events.
+                self.upkeep.submit(inputs.iter().map(|&span| I::doubt(family, span)).collect()).await;
+            }
+            self.upkeep.publish(grant, &built?).await?;
+            // The ledger discards a merge that does not add up to its inputs.
+            let view = ledger.view();
+            let runs = I::runs(&view, family);
+            if runs.merges.contains_key(&merge) || !runs.is_uncovered(inputs[0]) {
+                Ok(())
+            } else {
+                Err(Error::ReadBack)
+            }
+        });
+        writing.await
+    }
+}
+
+impl<I: Index> jobs::Worker for Merger<'_, I> {
+    type Job = Shard<I::Family>;
+    type Error = Error;
+
+    /// A small merge does not wait behind a large one's shard.
+    fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
+        let most = if job.is_urgent { self.upkeep.config.threads } else { 1 };
+        running.len() < most || (running.len() == most && running.iter().all(|other| other.merge < job.merge))
+    }
+
+    async fn perform(&self, job: Self::Job) -> Result<(), Error> {
+        let started = Instant::now();
+        let result = store::in_background(self.write(job)).await;
+        let goes_on = I::runs(&self.upkeep.ledger.view(), job.family).merges.contains_key(&job.merge);
+        if result.is_err() {
+            // The merge's other shards have the same inputs, and would fail too.
+            sleep(LONGEST_REST).await;
+        } else if goes_on && !job.is_urgent {
+            sleep(started.elapsed() * MERGE_REST_FACTOR).await;
+        }
+        result
+    }
+
+    fn back_off(&self, _: &Self::Job, error: &Error, _: u32) -> Duration {
+        self.upkeep.report("merge runs", Err(error.clone()));
+        LONGEST_REST
+    }
+
+    fn is_same(a: &Self::Job, b: &Self::Job) -> bool {
+        (a.merge, a.nth) == (b.merge, b.nth)
+    }
+}
