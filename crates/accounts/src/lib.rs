@@ -17,7 +17,7 @@ mod upkeep;
 pub use amount::{Amount, NotAnAmount};
 pub use ledger::accounts::{Family, Fingerprint};
 pub use leg::{Leg, Role, Total, each_leg};
-pub use read::{Detail, Found, ReadError, Reader, Visitor, Want};
+pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want};
 pub use runs::Config as UpkeepConfig;
 pub use token_range::TokenRange;
 pub use upkeep::{Upkeep, backlog, upkeep_config};

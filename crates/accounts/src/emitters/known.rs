@@ -8,9 +8,10 @@ use crate::read::scan::{self, Facts, Target};
 use crate::read::turns::Class;
 use crate::read::{Parts, holes, unavailable};
 use crate::{Family, ReadError, Reader};
-use corvid::{Address, Height, Span};
+use corvid::{Address, CHECKPOINT_INTERVAL, Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
+use ledger::accounts::Run;
 use ledger::runs::RunId;
 use ledger::{DecoderVersion, FileId, IndexGeneration, State, View};
 use locator::Spans;
@@ -34,6 +35,9 @@ const FEW_FACTS: usize = 2048;
 /// The follower looks at the ledger at most this often, and leaves a run that failed alone for the other time.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Of settled blocks, the follower reads the events of no more than these last ones. Earlier holes are backfill's.
+const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
 
 pub struct Emitters {
     settled: Cache<(Family, IndexGeneration), Arc<Known>>,
@@ -177,7 +181,7 @@ impl Parts {
         known: &Arc<Known>,
         span: Span,
     ) -> Result<(), ReadError> {
-        let (mut patience, mut unreadable) = (Patience::new(family, span), Vec::new());
+        let (mut patience, mut unreadable) = (Patience::new(self.patience, family, span), Vec::new());
         loop {
             let (this, seen, table, skipped) = (self.clone(), view.clone(), known.clone(), unreadable.clone());
             let from_runs = async move { Ok(this.learn_from_runs(&seen, family, &table, span, &skipped).await) };
@@ -221,31 +225,27 @@ impl Parts {
         span: Span,
         unreadable: &[RunId],
     ) -> Vec<RunId> {
-        let (runs, mut failed) = (&view.accounts.of(family).by_id, Vec::new());
-        loop {
-            let unread = known.unread(&Spans(vec![span])).without(&holes(view, family, span, unreadable));
-            if unread.0.is_empty() {
-                return failed;
-            }
-            // A few at a time, so that a question about early blocks is not behind the follower for long.
+        let unread = known.unread(&Spans(vec![span])).without(&holes(view, family, span, unreadable));
+        let (Some(first), Some(last), mut failed) = (unread.0.first(), unread.0.last(), Vec::new()) else {
+            return Vec::new();
+        };
+        let first_unread =
+            |run: &Run| run.cover_in(Span::new(first.start, last.end)).iter().find_map(|&it| unread.within(it).next());
+        let due = view.accounts.of(family).by_id.iter().filter_map(|(&id, run)| Some((first_unread(run)?, id)));
+        // A few at a time, so that a question about early blocks is not behind the follower for long.
+        for some in due.sorted_unstable().collect_vec().chunks(RUNS_AT_ONCE) {
             let _turn = known.runs_turn.lock().await;
-            let unread = known.unread(&unread);
-            let first_unread = |id: &RunId| unread.0.iter().find_map(|&it| runs[id].cover_in(it).first().copied());
-            let due = runs.keys().filter(|id| !failed.contains(*id)).filter_map(|id| Some((first_unread(id)?, *id)));
-            let reads = due.k_smallest(RUNS_AT_ONCE).map(|(_, id)| self.learn_run(view, family, known, id).boxed());
-            let results = future::join_all(reads.collect_vec()).await;
-            if results.is_empty() {
-                return failed;
-            }
-            failed.extend(results.into_iter().filter_map(Result::err));
+            let reads = some.iter().map(|&(_, id)| self.learn_run(view, family, known, id).boxed()).collect_vec();
+            failed.extend(future::join_all(reads).await.into_iter().filter_map(Result::err));
         }
+        failed
     }
 
     async fn learn_run(&self, view: &View, family: Family, known: &Arc<Known>, id: RunId) -> Result<(), RunId> {
         let run = &view.accounts.of(family).by_id[&id];
         let cover = Spans(run.cover.clone());
-        // A merge that took in the tip's newest run is not read again for those few blocks.
         let unread = known.unread(&cover);
+        // A merge is not read again for the few blocks of the tip's newest run, or if nothing is left.
         if unread != cover
             && let Ok((small, large)) = self.recent.split(view, &unread)
             && large.0.is_empty()
@@ -274,8 +274,8 @@ impl Parts {
         known: &Arc<Known>,
         pieces: &[Piece<'_>],
     ) -> Result<(), ReadError> {
-        let segments = self.recent.get(view, family, pieces).await?;
-        let facts = segments.iter().zip(pieces).flat_map(|(it, piece)| it.facts(family, piece.span));
+        let listings = self.recent.get(view, family, pieces).await?;
+        let facts = listings.iter().flat_map(|(span, listing)| listing.facts(family, span.end));
         known.add(facts.collect()).await;
         known.mark_read(pieces.iter().map(|piece| piece.span));
         Ok(())
@@ -303,9 +303,12 @@ impl Parts {
     /// On a node that takes questions, reads new runs and the tip's segments as soon as they are listed, so that no
     /// question has to: after a start, as W moves, and before a new decoder takes over.
     pub(crate) async fn follow(self: Arc<Self>) {
-        let (ledger, mut revision) = (&self.remote.ledger, Default::default());
+        let (ledger, mut revision, mut frontier) = (&self.remote.ledger, Default::default(), 0);
         loop {
             let view = ledger.view_after(revision).await;
+            if std::mem::replace(&mut frontier, view.log.frontier) != view.log.frontier {
+                self.recent.forget_covered(&view);
+            }
             let takes_questions = view.nodes.get(self.remote.here()).is_some_and(|node| node.info.roles.query);
             let has_failed = takes_questions && self.catch_up(&view).boxed().await.is_err();
             revision = if has_failed { Default::default() } else { view.revision };
@@ -320,10 +323,17 @@ impl Parts {
         for family in [Family::Balances].into_iter().chain(view.decoders.wanted().into_iter().map(Family::Undecoded)) {
             failed.extend(self.learn_from_runs(view, family, &self.emitters.known(view, family), settled, &[]).await);
         }
-        let (active, answerable) = (Family::Undecoded(view.decoders.active), Span::new(0, view.log.linked_end()));
-        for family in [Family::Balances, active] {
-            let (small, _) = self.recent.split(view, &holes(view, family, answerable, &[]))?;
-            self.recent.get(view, family, &small).await?;
+        let tip = Span::new(
+            view.log.history_end.max(view.log.frontier.saturating_sub(FOLLOWED_BLOCKS)),
+            view.log.linked_end(),
+        );
+        for family in
+            [Family::Balances, Family::Undecoded(view.decoders.active)].into_iter().filter(|_| !tip.is_empty())
+        {
+            let (known, holes) = (self.emitters.known(view, family), holes(view, family, tip, &[]));
+            self.recent.get(view, family, &self.recent.split(view, &holes)?.0).await?;
+            let unread = known.unread(&Spans(holes.within(settled).collect()));
+            self.learn_recent(view, family, &known, &self.recent.split(view, &unread)?.0).await?;
         }
         if failed.is_empty() { Ok(()) } else { Err(unavailable("a run was not read")) }
     }

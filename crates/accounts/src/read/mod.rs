@@ -3,11 +3,13 @@
 //! Blocks that no readable run covers are holes. The tip's are `recent`, and in memory. Others take a `scan`, which is
 //! `remembered`. If that would be long, a question has `patience` with the runs that are being built.
 
+mod legs;
 pub(crate) mod patience;
 pub(crate) mod recent;
 mod remembered;
-pub(crate) mod runs;
+mod runs;
 pub(crate) mod scan;
+mod small_files;
 pub(crate) mod turns;
 
 use crate::emitters::Emitters;
@@ -23,6 +25,7 @@ use recent::Recent;
 use remembered::Memos;
 use scan::Scanner;
 use serde::{Deserialize, Serialize};
+use small_files::SmallFiles;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
@@ -116,6 +119,34 @@ impl Accounts {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ReadConfig {
+    pub cache_bytes: u64,
+    /// How long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
+    pub silence: [Duration; 2],
+    /// A scan of more pages than this for each store is long. The default takes each about a second.
+    pub long_scan_pages: u64,
+    /// How long a question waits for runs or for a long scan before it is told to ask again.
+    pub patience: Duration,
+}
+
+impl Default for ReadConfig {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 192 << 20,
+            silence: [120, 1500].map(Duration::from_millis),
+            long_scan_pages: 2048,
+            patience: Duration::from_secs(5),
+        }
+    }
+}
+
+impl From<(u64, [Duration; 2])> for ReadConfig {
+    fn from((cache_bytes, silence): (u64, [Duration; 2])) -> Self {
+        Self { cache_bytes, silence, ..Self::default() }
+    }
+}
+
 /// Every node runs one, whatever its roles: it also reads the node's own files for the others.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<Parts>);
@@ -124,32 +155,39 @@ pub(crate) struct Parts {
     pub remote: Remote,
     pub locator: Arc<Locator>,
     pub files: Arc<Files>,
+    /// Those that this node keeps whole, and how they are read.
+    small_files: (Arc<SmallFiles>, Arc<Files>),
     pub turns: Turns,
     pub recent: Recent,
     pub scanner: Scanner,
-    pub memos: Memos,
+    pub patience: Duration,
+    memos: Memos,
     pub emitters: Emitters,
 }
 
 impl Reader {
-    /// `silence` is how long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
+    /// Starts on the current runtime.
     pub fn start(
-        (cache_bytes, silence): (u64, [Duration; 2]),
+        config: impl Into<ReadConfig>,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
         locator: Arc<Locator>,
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
+        let ReadConfig { cache_bytes, silence, long_scan_pages, patience } = config.into();
         let share = |percent: u64| cache_bytes / 100 * percent;
+        let small = Arc::new(SmallFiles::new(store.clone(), share(10)));
         let parts = Arc::new(Parts {
             remote: Remote::new(ledger, peers, silence),
             locator,
-            files: Arc::new(Files::new(store.clone(), share(40))),
+            files: Arc::new(Files::new(store.clone(), share(25))),
+            small_files: (small.clone(), Arc::new(Files::new(small, share(2)))),
             turns: Turns::new(),
-            recent: Recent::new(store.clone(), share(35)),
-            scanner: Scanner::new(store, share(10)),
-            memos: Memos::new(share(10)),
+            recent: Recent::new(store.clone(), share(45)),
+            scanner: Scanner::new(store, share(5), long_scan_pages),
+            patience,
+            memos: Memos::new(share(8)),
             emitters: Emitters::new(share(5)),
         });
         runs::serve(&parts, routes);
@@ -196,7 +234,7 @@ impl Parts {
             return Ok(Found { slices: Vec::new(), want, contracts: view.contracts.clone() });
         }
         let (accounts, span) = (Arc::new(Accounts::new(accounts)), want.span);
-        let (mut patience, mut unreadable) = (Patience::new(family, span), Vec::new());
+        let (mut patience, mut unreadable) = (Patience::new(self.patience, family, span), Vec::new());
         loop {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
             let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;
@@ -218,7 +256,7 @@ impl Parts {
             };
             let (from_runs, from_recent, scanned) = futures::join!(
                 self.read_runs(&view, family, &accounts, &want, &unreadable, class),
-                self.read_recent(&view, family, &accounts, &small, class),
+                self.read_recent(&view, family, &accounts, (&small, span), class),
                 scanned
             );
             match from_runs {

@@ -1,6 +1,6 @@
 //! The one rule for a question that would take a long scan.
 //!
-//! It waits for runs while they may be coming, and is refused after [`PATIENCE`]. None is coming if nobody builds the
+//! It waits for runs while they may be coming, and is refused after a few seconds. None is coming if nobody builds the
 //! family, or if none came in all that time. Then the scan begins, outlives the question, and is remembered.
 
 use super::{ReadError, unavailable};
@@ -11,8 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use store::Remote;
 use tokio::time::{Instant, sleep, timeout_at};
-
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// How often a question that waits looks for new runs.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,8 +31,8 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub fn new(family: Family, span: Span) -> Self {
-        Self { family, span, deadline: Instant::now() + PATIENCE, has_seen_runs_come: false }
+    pub fn new(limit: Duration, family: Family, span: Span) -> Self {
+        Self { family, span, deadline: Instant::now() + limit, has_seen_runs_come: false }
     }
 
     pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View) -> Waited {

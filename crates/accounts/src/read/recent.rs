@@ -1,30 +1,36 @@
 //! The small segments that no run covers yet. Under a live tip nearly every question needs them, so a node reads each once.
+//!
+//! What was read goes by its last block's hash, and names its first block's parent. So it is of one branch, and still serves
+//! once compaction has joined the tip's segments.
 
 use super::turns::{Class, Weight};
-use super::{Accounts, Parts, ReadError, Slices, scan, unavailable};
+use super::{Accounts, Parts, ReadError, Slices, legs, scan, unavailable};
+use crate::Family;
 use crate::emitters::{self, Fact};
 use crate::format::Slice;
-use crate::{Family, Leg, each_leg};
-use corvid::{Address, Span};
+use corvid::{Address, B256, CHECKPOINT_INTERVAL, Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use ledger::{DecoderVersion, FileId, Segment, State};
+use ledger::{DecoderVersion, Segment, State};
 use locator::{Spans, overlap};
 use segment::Transfers;
 use std::sync::Arc;
 use store::{Cache, Store};
 
 /// About what an event's legs and facts take here, and a segment beside its events.
-const EVENT_BYTES: u64 = 256;
+const EVENT_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 1024;
+
+/// A segment of history is small if it has no more events. Any of the tip's is.
+const SMALL_EVENTS: u64 = 32 << 10;
 
 /// No read takes more segments from here, however small. Each costs it a search.
 const MOST_SEGMENTS: usize = 1024;
 
 const LOADS_AT_ONCE: usize = 16;
 
-/// So many searches, or legs, are dealt with on the caller's thread.
-const FEW: usize = 4096;
+/// So many searches are made on the caller's thread.
+const FEW_SEARCHES: usize = 4096;
 
 /// Some blocks of a small segment.
 #[derive(Clone, Copy)]
@@ -33,89 +39,88 @@ pub struct Piece<'a> {
     pub span: Span,
 }
 
-/// What one segment has of one family.
-struct Listing {
-    /// In rising order, each with its range of `legs`.
+/// The legs and facts of some blocks, of both families, since a question needs both.
+pub struct Listing {
+    span: Span,
+    parent: B256,
+    families: [OfFamily; 2],
+}
+
+struct OfFamily {
+    /// In rising order, each with one of `slices`.
     accounts: Vec<Address>,
-    starts: Vec<u32>,
-    legs: Vec<Leg>,
+    slices: Vec<Slice>,
     facts: Vec<Fact>,
 }
 
-/// Both families of a segment, since a question needs both.
-pub struct Listings([Listing; 2]);
-
-impl Listing {
+impl OfFamily {
     fn new(transfers: &Transfers, family: Family) -> Self {
-        let (mut order, mut legs) = (Vec::new(), Vec::new());
-        each_leg(transfers, family, |account, leg| {
-            order.push((*account, legs.len() as u32));
-            legs.push(*leg);
-        });
-        order.sort_unstable();
-        let (mut accounts, mut starts) = (Vec::new(), vec![0]);
-        for own in order.chunk_by(|a, b| a.0 == b.0) {
-            accounts.push(own[0].0);
-            starts.push(starts[starts.len() - 1] + own.len() as u32);
-        }
-        let legs = order.iter().map(|&(_, nth)| legs[nth as usize]).collect();
-        Self { accounts, starts, legs, facts: emitters::facts(transfers, family, None) }
+        let (accounts, slices) = legs::by_account(transfers, family, |account| Some(*account)).into_iter().unzip();
+        let mut facts = emitters::facts(transfers, family, None);
+        facts.shrink_to_fit();
+        Self { accounts, slices, facts }
     }
 
     fn bytes(&self) -> usize {
-        let accounts = self.accounts.capacity() * (size_of::<Address>() + size_of::<u32>());
-        accounts + size_of_val(&*self.legs) + self.facts.capacity() * size_of::<Fact>()
+        let slices = size_of_val(&*self.slices) + self.slices.iter().map(Slice::bytes).sum::<usize>();
+        size_of_val(&*self.accounts) + slices + size_of_val(&*self.facts)
     }
 
-    /// The legs of each of `wanted`, which are in rising order, with its place. It costs by the shorter list.
-    fn each<'a>(&'a self, wanted: &[Address], mut take: impl FnMut(u32, &'a [Leg])) {
-        let mut pair = |place: usize, own: usize| {
-            take(place as u32, &self.legs[self.starts[own] as usize..self.starts[own + 1] as usize]);
-        };
+    /// The slice of each of `wanted`, which are in rising order, with its place. It costs by the shorter list.
+    fn find(&self, wanted: &[Address]) -> Slices {
+        let pair = |place: usize, own: usize| (place as u32, self.slices[own].clone());
         if wanted.len() < self.accounts.len() {
-            (0..).zip(wanted).for_each(|(place, it)| _ = self.accounts.binary_search(it).map(|own| pair(place, own)));
+            (0..)
+                .zip(wanted)
+                .filter_map(|(place, it)| Some(pair(place, self.accounts.binary_search(it).ok()?)))
+                .collect()
         } else {
-            (0..).zip(&self.accounts).for_each(|(own, it)| _ = wanted.binary_search(it).map(|place| pair(place, own)));
+            (0..).zip(&self.accounts).filter_map(|(own, it)| Some(pair(wanted.binary_search(it).ok()?, own))).collect()
         }
     }
 }
 
-impl Listings {
-    fn of(&self, family: Family) -> &Listing {
-        &self.0[usize::from(family != Family::Balances)]
+impl Listing {
+    fn of(&self, family: Family) -> &OfFamily {
+        &self.families[usize::from(family != Family::Balances)]
     }
 
-    /// At least the facts of `span` that no earlier block of the segment shows.
-    pub fn facts(&self, family: Family, span: Span) -> impl Iterator<Item = Fact> {
-        self.of(family).facts.iter().copied().filter(move |fact| fact.block() < span.end)
+    /// Its first facts, of the blocks below `end`.
+    pub fn facts(&self, family: Family, end: Height) -> impl Iterator<Item = Fact> {
+        self.of(family).facts.iter().copied().filter(move |fact| fact.block() < end)
     }
 }
 
+/// Each with the blocks that are to be taken from it.
+type Listings = Vec<(Span, Arc<Listing>)>;
+
 pub struct Recent {
     store: Arc<dyn Store>,
-    /// An events file is of one branch, and never changes.
-    cache: Cache<(FileId, DecoderVersion), Arc<Listings>>,
+    cache: Cache<(B256, DecoderVersion), Arc<Listing>>,
     /// The most that one read takes from the cache, so that all of it is still there for the next.
     budget: u64,
 }
 
 impl Recent {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        let cache = store::cache(cache_bytes, |_, it: &Arc<Listings>| it.0.iter().map(Listing::bytes).sum());
-        Self { store, cache, budget: cache_bytes / 2 }
+        let cache = store::cache(cache_bytes, |_, it: &Arc<Listing>| it.families.iter().map(OfFamily::bytes).sum());
+        Self { store, cache, budget: cache_bytes / 4 * 3 }
     }
 
-    /// Cuts `holes` into the newest segments that fit in memory together, and the rest. It fails if a block is not stored.
+    /// Cuts `holes` into the newest small segments that fit in memory together, and the rest. It fails if a block is not stored.
     pub fn split<'a>(&self, view: &'a State, holes: &Spans) -> Result<(Vec<Piece<'a>>, Spans), ReadError> {
         let (mut small, mut bytes) = (Vec::new(), 0);
         for (nth, &hole) in holes.0.iter().enumerate().rev() {
             let mut end = hole.end;
             for segment in view.log.segments_in(hole).rev() {
-                bytes += SEGMENT_BYTES + EVENT_BYTES * segment.summary.stored_events;
                 if segment.span().end < end {
                     break;
                 }
-                if bytes > self.budget || small.len() == MOST_SEGMENTS {
+                let events = segment.summary.stored_events;
+                let own = SEGMENT_BYTES + EVENT_BYTES * events;
+                bytes += own;
+                let fits = own <= self.budget / 2 && bytes <= self.budget && small.len() < MOST_SEGMENTS;
+                if !(fits && (events <= SMALL_EVENTS || is_of_tip(view, segment))) {
                     let large = Spans(holes.0[..nth].iter().copied().chain([Span::new(hole.start, end)]).collect());
                     return Ok((small, stored(view, large)?));
                 }
@@ -128,36 +133,69 @@ impl Recent {
         Ok((small, Spans::default()))
     }
 
-    /// One for each piece.
-    pub async fn get(
+    pub async fn get(&self, view: &State, family: Family, pieces: &[Piece<'_>]) -> Result<Listings, ReadError> {
+        let (decoder, mut found, mut loads) = (scan::decoder_of(view, family), Vec::new(), Vec::new());
+        for &Piece { segment, span } in pieces {
+            let (mut end, mut hash) = (segment.span().end, segment.summary.last_hash);
+            while span.start < end {
+                let wanted = Span::new(span.start, span.end.min(end));
+                let Some(listing) = self.cache.get(&(hash, decoder)) else {
+                    loads.push(self.load(view, segment, decoder, (end, hash), wanted).boxed());
+                    break;
+                };
+                (end, hash) = (listing.span.start, listing.parent);
+                found.push((overlap(wanted, listing.span), listing));
+            }
+        }
+        let loaded: Listings = stream::iter(loads).buffer_unordered(LOADS_AT_ONCE).try_concat().boxed().await?;
+        found.extend(loaded);
+        found.retain(|(span, _)| !span.is_empty());
+        Ok(found)
+    }
+
+    /// Reads a segment's blocks below `end`, of which the last has this hash.
+    async fn load(
         &self,
         view: &State,
-        family: Family,
-        pieces: &[Piece<'_>],
-    ) -> Result<Vec<Arc<Listings>>, ReadError> {
-        let decoder = scan::decoder_of(view, family);
-        let key = |piece: &Piece<'_>| (piece.segment.events, decoder);
-        if let Some(all) = pieces.iter().map(|piece| self.cache.get(&key(piece))).collect() {
-            return Ok(all);
-        }
-        let load = async |piece: Piece<'_>| {
+        segment: &Segment,
+        decoder: DecoderVersion,
+        (mut end, mut hash): (Height, B256),
+        wanted: Span,
+    ) -> Result<Listings, ReadError> {
+        let mut found = Vec::new();
+        // Whoever reads the same block meanwhile may have it from a shorter segment.
+        while wanted.start < end {
+            let (span, parent) = (Span::new(segment.span().start, end), segment.summary.parent);
             let read = async {
-                let transfers =
-                    scan::transfers(&*self.store, view, piece.segment, decoder, piece.segment.span(), None).await?;
-                let families = [Family::Balances, Family::Undecoded(decoder)];
-                let list = move || Arc::new(Listings(families.map(|family| Listing::new(&transfers, family))));
-                Ok::<_, ReadError>(store::blocking(list).await)
+                let transfers = scan::transfers(&*self.store, view, segment, decoder, span, None).await?;
+                let list =
+                    move || [Family::Balances, Family::Undecoded(decoder)].map(|it| OfFamily::new(&transfers, it));
+                Ok::<_, ReadError>(Arc::new(Listing { span, parent, families: store::blocking(list).await }))
             };
-            self.cache.get_or_insert_async(&key(&piece), read).await
-        };
-        let loads = pieces.iter().map(|&piece| load(piece).boxed()).collect_vec();
-        stream::iter(loads).buffered(LOADS_AT_ONCE).try_collect().boxed().await
+            let listing = self.cache.get_or_insert_async(&(hash, decoder), read).await?;
+            (end, hash) = (listing.span.start, listing.parent);
+            found.push((overlap(wanted, listing.span), listing));
+        }
+        Ok(found)
     }
+
+    /// Frees what runs have covered since.
+    pub fn forget_covered(&self, view: &State) {
+        self.cache.retain(|&(_, decoder), listing| {
+            let lacks = |family| view.accounts.of(family).uncovered(listing.span).next().is_some();
+            lacks(Family::Balances) || lacks(Family::Undecoded(decoder))
+        });
+    }
+}
+
+/// Whether the tip's owner stored it, or compaction made it of those.
+fn is_of_tip(view: &State, segment: &Segment) -> bool {
+    segment.span().start >= view.log.history_end && segment.span().len() <= CHECKPOINT_INTERVAL
 }
 
 /// Every block through W is stored, so this costs only by the segments above it.
 fn stored(view: &State, blocks: Spans) -> Result<Spans, ReadError> {
-    for span in blocks.within(Span::new(view.log.watermark_end(), u64::MAX)) {
+    for span in blocks.within(Span::new(view.log.watermark_end(), Height::MAX)) {
         let follow = |at, next: &Arc<Segment>| if next.span().start <= at { next.span().end } else { at };
         let end = view.log.segments_in(span).fold(span.start, follow);
         if end < span.end {
@@ -167,47 +205,37 @@ fn stored(view: &State, blocks: Spans) -> Result<Spans, ReadError> {
     Ok(blocks)
 }
 
-fn not_stored(block: u64) -> ReadError {
+fn not_stored(block: Height) -> ReadError {
     unavailable(format!("block {block} is not stored"))
 }
 
 impl Parts {
-    /// One slice for each account that has legs in `pieces`.
+    /// Slices that have no other legs within `span` than those of `pieces`.
     pub(super) async fn read_recent(
         &self,
         view: &State,
         family: Family,
         accounts: &Arc<Accounts>,
-        pieces: &[Piece<'_>],
+        (pieces, span): (&[Piece<'_>], Span),
         class: Class,
     ) -> Result<Slices, ReadError> {
-        let segments = self.recent.get(view, family, pieces).await?;
-        let (accounts, spans) = (accounts.clone(), pieces.iter().map(|piece| piece.span).collect_vec());
-        let is_few = accounts.addresses.len() * pieces.len() <= FEW && {
-            let mut legs = 0;
-            segments.iter().for_each(|it| it.of(family).each(&accounts.addresses, |_, own| legs += own.len()));
-            if legs == 0 {
-                return Ok(Vec::new());
-            }
-            legs <= FEW
-        };
-        let slices = move || {
-            let mut found = Vec::new();
-            for (segment, &span) in segments.iter().zip(&spans) {
-                segment.of(family).each(&accounts.addresses, |nth, legs| found.push((nth, span, legs)));
-            }
-            found.sort_unstable_by_key(|&(nth, span, _)| (nth, span.start));
-            let slice = |own: &[(u32, Span, &[Leg])]| {
-                let legs =
-                    own.iter().flat_map(|(_, span, legs)| legs.iter().filter(|it| span.contains(it.position.block)));
-                (own[0].0, Slice::of(&legs.copied().collect_vec()))
+        let (listings, accounts) = (self.recent.get(view, family, pieces).await?, accounts.clone());
+        let is_few = accounts.addresses.len() * listings.len() <= FEW_SEARCHES;
+        let find = move || {
+            let of = |(own, listing): &(Span, Arc<Listing>)| {
+                let slices = listing.of(family).find(&accounts.addresses);
+                if overlap(listing.span, span) == *own {
+                    Ok(slices)
+                } else {
+                    legs::only_in(&slices, &Spans(vec![*own]))
+                }
             };
-            found.chunk_by(|a, b| a.0 == b.0).map(slice).collect()
+            listings.iter().map(of).flatten_ok().collect()
         };
-        Ok(if is_few {
-            slices()
+        if is_few {
+            find()
         } else {
-            self.turns.run(class.max(Class::Large), Weight::Light, async move { slices() }).await
-        })
+            self.turns.run(class.max(Class::Large), Weight::Light, async move { find() }).await
+        }
     }
 }

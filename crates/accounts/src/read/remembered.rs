@@ -4,15 +4,14 @@
 //! later W, which then scans only the new blocks.
 
 use super::patience::Patience;
-use super::scan::{self, Legs, Target};
+use super::scan::{self, Legs};
 use super::turns::Class;
-use super::{Accounts, Detail, Parts, ReadError, Slices, Visitor, Want};
-use crate::format::Slice;
-use crate::{Family, Leg, TokenRange, Total};
-use corvid::{Height, Span};
+use super::{Accounts, Parts, ReadError, Slices, legs};
+use crate::Family;
+use corvid::Span;
 use futures::TryStreamExt;
 use itertools::Itertools;
-use ledger::{Contracts, IndexGeneration, View};
+use ledger::{IndexGeneration, View};
 use locator::Spans;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
@@ -26,8 +25,10 @@ const LOOK_UP_ACCOUNTS: usize = 64;
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
-/// Of one list of accounts. The one of the fewest blocks goes first, and its blocks become part of the next.
-const SCANS_KEPT: usize = 8;
+/// Of one list of accounts: so many whatever their size, and so many at most. The one of the fewest blocks goes first, and
+/// its blocks become part of the next.
+const LEAST_SCANS_KEPT: usize = 8;
+const MOST_SCANS_KEPT: usize = 64;
 
 /// The locator narrows a scan, so what was found counts only within one generation.
 type Key = (Family, IndexGeneration, blake3::Hash);
@@ -55,8 +56,10 @@ impl Memos {
         let mut scans = memo.scans.lock();
         scans.push(scanned);
         scans.sort_by_cached_key(|it| std::cmp::Reverse(it.lasting.0.iter().map(|span| span.len()).sum::<u64>()));
-        scans.truncate(SCANS_KEPT);
-        let bytes: usize = scans.iter().map(|it| it.bytes).sum();
+        let mut bytes: usize = scans.iter().map(|it| it.bytes).sum();
+        while scans.len() > if bytes > self.most_weight { LEAST_SCANS_KEPT } else { MOST_SCANS_KEPT } {
+            bytes -= scans.pop().map_or(0, |it| it.bytes);
+        }
         self.cache.insert(key, (memo.clone(), bytes.min(self.most_weight)));
     }
 }
@@ -97,26 +100,10 @@ impl Scanned {
     /// Slices that have no other legs within `span` than those of `usable`. Runs may cover the others by now.
     fn slices_of(&self, usable: &Spans, span: Span) -> Result<Slices, ReadError> {
         if self.blocks.within(span).eq(usable.within(span)) {
-            return Ok(self.slices.clone());
+            Ok(self.slices.clone())
+        } else {
+            legs::only_in(&self.slices, usable)
         }
-        struct Kept<'a>(&'a Spans, Vec<Leg>);
-        impl Visitor for Kept<'_> {
-            fn leg(&mut self, leg: &Leg) {
-                self.1.extend(self.0.within(Span::single(leg.position.block)).next().map(|_| *leg));
-            }
-
-            fn total(&mut self, _: &Total) {
-                unreachable!("legs were asked for");
-            }
-        }
-        let want = Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None };
-        let mut slices = Vec::new();
-        for (nth, slice) in &self.slices {
-            let mut kept = Kept(usable, Vec::new());
-            slice.visit(&want, &Contracts::default(), &mut kept)?;
-            slices.extend((!kept.1.is_empty()).then(|| (*nth, Slice::of(&kept.1))));
-        }
-        Ok(slices)
     }
 }
 

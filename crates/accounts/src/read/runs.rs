@@ -22,6 +22,9 @@ const GROUP_ACCOUNTS: usize = 4096;
 /// Seeking so many accounts counts as reading a page of events, by which the size of a call is bounded.
 const SEEKS_PER_PAGE: usize = 16;
 
+/// Among more runs than this, as during backfill, the small ones are too many and too short-lived to be kept whole.
+const MOST_RUNS_KEPT: usize = 64;
+
 /// Accounts that share a shard in all runs of one shape. They are neighbours in it, so groups read different parts.
 struct Group {
     shard: u32,
@@ -35,6 +38,8 @@ struct Seek<'a> {
     run: RunId,
     file: &'a File,
     group: usize,
+    /// Whether the run is so small that this node keeps it whole.
+    is_kept: bool,
 }
 
 /// It has the files, so that the holder's view need not. The caller's view keeps them from being deleted.
@@ -43,8 +48,8 @@ pub struct Read {
     want: Want,
     class: Class,
     groups: Vec<Arc<[Address]>>,
-    /// Each with the caller's number for it, and its group.
-    seeks: Vec<(usize, usize, File)>,
+    /// Each with the caller's number for it, its group, and whether the file is kept whole.
+    seeks: Vec<(usize, usize, File, bool)>,
 }
 
 /// For each seek, slices by their place in its group.
@@ -79,7 +84,8 @@ impl RemoteTask for Reading<'_> {
     type Call = Read;
 
     fn file<'a>(&'a self, &nth: &'a usize) -> Option<(&'a File, usize)> {
-        Some((self.seeks[nth].file, if self.class == Class::LookUp { 0 } else { nth }))
+        let Seek { file, is_kept, .. } = self.seeks[nth];
+        (!is_kept).then_some((file, if self.class == Class::LookUp { 0 } else { nth }))
     }
 
     /// A large read is spread over all holders instead.
@@ -99,8 +105,8 @@ impl RemoteTask for Reading<'_> {
     fn call(&self, items: Vec<usize>) -> Read {
         let used = items.iter().map(|&nth| self.seeks[nth].group).sorted_unstable().dedup().collect_vec();
         let seek = |nth: usize| {
-            let Seek { file, group, .. } = self.seeks[nth];
-            (nth, used.partition_point(|&it| it < group), file.clone())
+            let Seek { file, group, is_kept, .. } = self.seeks[nth];
+            (nth, used.partition_point(|&it| it < group), file.clone(), is_kept)
         };
         Read {
             want: self.want.clone(),
@@ -131,6 +137,7 @@ impl Parts {
     ) -> Result<Slices, Vec<RunId>> {
         let (mut groups, mut seeks, mut by_shape) = (Vec::new(), Vec::new(), BTreeMap::new());
         let runs = view.accounts.of(family).by_id.iter();
+        let may_keep = runs.len() <= MOST_RUNS_KEPT;
         for (&id, run) in runs.filter(|(id, run)| !run.cover_in(want.span).is_empty() && !unreadable.contains(id)) {
             let own = by_shape.entry(run.shape.shard_bits).or_insert_with(|| {
                 let first = groups.len();
@@ -139,7 +146,9 @@ impl Parts {
             });
             for group in own.clone() {
                 let file = run.shards.get(groups[group].shard as usize).and_then(|&file| view.files.get(file));
-                seeks.push(Seek { run: id, file: file.ok_or_else(|| vec![id])?, group });
+                let file = file.ok_or_else(|| vec![id])?;
+                let is_kept = may_keep && run.shards.len() == 1 && self.small_files.0.takes(file);
+                seeks.push(Seek { run: id, file, group, is_kept });
             }
         }
         let is_large = seeks.iter().map(|seek| groups[seek.group].numbers.len()).sum::<usize>() > LOOK_UP_SEEKS;
@@ -163,8 +172,9 @@ impl Parts {
         let want = Arc::new(want);
         let weight = |accounts: &[Address]| if accounts.len() > LOOK_UP_SEEKS { Weight::Heavy } else { Weight::Light };
         let width = groups.iter().map(|it| self.turns.width(class, weight(it))).min().unwrap_or(1);
-        let seek = |(nth, group, file): (usize, usize, File)| {
-            let (files, accounts, want) = (self.files.clone(), groups[group].clone(), want.clone());
+        let seek = |(nth, group, file, is_kept): (usize, usize, File, bool)| {
+            let files = if is_kept { &self.small_files.1 } else { &self.files };
+            let (files, accounts, want) = (files.clone(), groups[group].clone(), want.clone());
             let read = async move { Ok((nth, files.slices(&file, &accounts, &want).await?)) };
             // A look-up holds little memory, and takes no turn: so it never waits behind one whose holder is slow.
             if class == Class::LookUp {

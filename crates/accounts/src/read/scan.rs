@@ -1,14 +1,12 @@
 //! Reads legs or facts from the stored events. The work goes to the nodes that hold the segments.
 
 use super::turns::{Class, Weight};
-use super::{Parts, ReadError, Slices, unavailable};
+use super::{Parts, ReadError, Slices, legs, unavailable};
+use crate::Family;
 use crate::emitters::{self, Fact};
-use crate::format::Slice;
-use crate::{Family, each_leg};
 use corvid::{Address, Span};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
-use itertools::Itertools;
 use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
 use locator::overlap;
 use segment::{Decoder, Transfers, Wallets};
@@ -22,9 +20,6 @@ const PAGE_EVENTS: u64 = 4096;
 
 /// A target of no more pages was probably located, and is no stretch of a scan.
 const FEW_PAGES: u64 = 8;
-
-/// A scan of more pages than this for each store is long. It takes each about a second.
-const LONG_PAGES: u64 = 2048;
 
 /// How long a holder waits to learn of a new segment. The caller would otherwise fetch it whole.
 const CATCH_UP: Duration = Duration::from_secs(3);
@@ -93,15 +88,8 @@ impl Subject for Legs {
         async move {
             let transfers = reading.transfers(Some(self.wallets.get_or_init(|| Wallets::new(&self.accounts)))).await?;
             let is_few = transfers.rows.len() + transfers.names.len() + transfers.undecoded.len() < 256;
-            let slices = move || {
-                let mut legs = Vec::new();
-                each_leg(&transfers, reading.family, |account, leg| {
-                    legs.extend(self.accounts.binary_search(account).map(|nth| (nth as u32, *leg)));
-                });
-                legs.sort_unstable_by_key(|(nth, leg)| (*nth, leg.position));
-                let slice = |own: &[(u32, _)]| (own[0].0, Slice::of(&own.iter().map(|it| it.1).collect_vec()));
-                legs.chunk_by(|a, b| a.0 == b.0).map(slice).collect()
-            };
+            let place = move |account: &Address| self.accounts.binary_search(account).ok().map(|nth| nth as u32);
+            let slices = move || legs::by_account(&transfers, reading.family, place);
             Ok(if is_few { slices() } else { store::blocking(slices).await })
         }
         .boxed()
@@ -184,19 +172,24 @@ impl<S: Subject> Scan<S> {
 }
 
 pub struct Scanner {
+    long_pages: u64,
     store: Arc<dyn Store>,
     /// Of both families. Every node that takes questions wants the same, and asks the same holder.
     facts: Cache<(Target, DecoderVersion), [Arc<[Fact]>; 2]>,
 }
 
 impl Scanner {
-    pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        Self { store, facts: store::cache(cache_bytes, |_, both| both.iter().map(|it| size_of_val(&**it)).sum()) }
+    pub fn new(store: Arc<dyn Store>, cache_bytes: u64, long_pages: u64) -> Self {
+        Self {
+            store,
+            long_pages,
+            facts: store::cache(cache_bytes, |_, both| both.iter().map(|it| size_of_val(&**it)).sum()),
+        }
     }
 
     pub fn is_long(&self, view: &State, targets: &[Target]) -> bool {
         let stores = view.nodes.iter().filter(|node| node.info.roles.store).count().max(1);
-        targets.iter().map(|target| target.pages).sum::<u64>() > LONG_PAGES * stores as u64
+        targets.iter().map(|target| target.pages).sum::<u64>() > self.long_pages * stores as u64
     }
 }
 

@@ -1,0 +1,235 @@
+//! Reads against `each_leg` over the stored events, while runs come, go and fail.
+
+mod world;
+
+use accounts::emitters::SeenEmitters;
+use accounts::{Detail, Family, ReadConfig, ReadError, Want};
+use corvid::Span;
+use ledger::{Command, DecoderVersion};
+use std::time::Duration;
+use world::{World, all_legs, legs_of, windows};
+
+const FIRST: DecoderVersion = DecoderVersion(0);
+
+/// Any scan is long.
+fn impatient(patience: Duration) -> ReadConfig {
+    ReadConfig { long_scan_pages: 0, patience, ..ReadConfig::default() }
+}
+
+const FOR_EVER: Duration = Duration::from_secs(3600);
+const MOMENT: Duration = Duration::from_millis(200);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_leg_comes_once_as_runs_fill_the_holes() {
+    let (world, seen) = (World::new(12, ReadConfig::default()).await, SeenEmitters::default());
+    let covers = [
+        vec![windows(2, 3), windows(7, 9)],
+        vec![Span::new(10, 50), Span::new(300, 400)],
+        vec![Span::new(0, 10), Span::new(50, 128), Span::new(192, 300), Span::new(400, 448), windows(9, 12)],
+    ];
+    for (shard_bits, cover) in (0..).zip(covers) {
+        for span in [Span::new(20, 310), windows(0, 12), Span::new(330, 700)] {
+            world.check(&world.view(), FIRST, span).await;
+        }
+        world.index(&cover, shard_bits, Some(&seen)).await;
+    }
+    let view = world.view();
+    world.take_scanned(&view);
+    world.check(&view, FIRST, windows(0, 12)).await;
+    assert_eq!(world.take_scanned(&view), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_or_damaged_run_costs_a_scan_of_its_own_blocks_and_no_fact_that_later_runs_left_out() {
+    let (world, seen) = (World::new(8, ReadConfig::default()).await, SeenEmitters::default());
+    let mut runs = Vec::new();
+    for nth in 0..4 {
+        runs.push(world.index(&[windows(2 * nth, 2 * nth + 2)], 2, Some(&seen)).await);
+    }
+    let view = world.view();
+    world.store.files.lose(view.accounts.of(Family::Balances).by_id[&runs[0]].shards[3]);
+    world.store.damaged.lock().insert(runs[2]);
+    world.take_scanned(&view);
+    world.check(&view, FIRST, windows(0, 8)).await;
+    assert_eq!(world.take_scanned(&view), [0, 64, 256, 320]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hole_whose_events_are_lost_or_not_stored_fails_the_read() {
+    let world = World::new(4, ReadConfig::default()).await;
+    let (view, family) = (world.view(), Family::Balances);
+    let accounts = world.accounts(&view, family).await;
+    world.store.files.lose(view.log.segments[&64].events);
+    for (reader, span) in itertools::iproduct!(world.readers(), [windows(0, 4), windows(2, 5)]) {
+        let found = reader.read(&view, family, &accounts[..1], all_legs(span)).await;
+        assert!(matches!(found, Err(ReadError::Unavailable(_))), "{span}");
+        assert!(matches!(reader.emitted(&view, FIRST, span.last()).await, Err(ReadError::Unavailable(_))), "{span}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_whose_runs_are_merged_and_deleted_under_it_takes_the_merge() {
+    let world = World::new(6, ReadConfig::default()).await;
+    world.index(&[windows(0, 1), windows(3, 6)], 1, None).await;
+    world.index(&[windows(1, 3)], 0, None).await;
+    let (view, family, span) = (world.view(), Family::Balances, Span::new(5, 350));
+    let (accounts, stalled) = (world.accounts(&view, family).await, world.store.gate.write().await);
+    let merge = async {
+        world.merge().await;
+        drop(stalled);
+    };
+    world.take_scanned(&view);
+    let (found, ()) = tokio::join!(biased; world.forgetful.read(&view, family, &accounts, all_legs(span)), merge);
+    assert!(legs_of(&found.unwrap()) == world.expected(&view, family, &accounts, span).await);
+    world.check(&view, FIRST, span).await;
+    assert_eq!(world.take_scanned(&view), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_account_ends_the_span_for_all_sources() {
+    let world = World::new(16, ReadConfig::default()).await;
+    world.index(&[windows(0, 2), windows(3, 14)], 1, None).await;
+    let (view, family) = (world.view(), Family::Balances);
+    let accounts = &world.accounts(&view, family).await[..2];
+    let (mut rest, mut legs) = (windows(0, 16), Vec::new());
+    while !rest.is_empty() {
+        let want = Want { detail: Detail::Legs { at_least: 10 }, ..all_legs(rest) };
+        let found = world.holder.read(&view, family, accounts, want).await.unwrap();
+        assert!(found.want.span.start == rest.start && !found.want.span.is_empty());
+        legs.extend(legs_of(&found));
+        rest.start = found.want.span.end;
+    }
+    legs.sort_unstable();
+    assert!(legs == world.expected(&view, family, accounts, windows(0, 16)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_view_gets_its_own_branch() {
+    let mut world = World::new(4, ReadConfig::default()).await;
+    world.index(&[windows(0, 4)], 0, None).await;
+    world.follow(Span::new(256, 280), 700).await;
+    let orphaned = world.view();
+    world.check(&orphaned, FIRST, Span::new(0, 280)).await;
+    world.follow(Span::new(256, 280), 0).await;
+    world.check(&world.view(), FIRST, Span::new(0, 280)).await;
+    world.follow(Span::new(280, 320), 0).await;
+    world.settle();
+    world.index(&[windows(4, 5)], 0, None).await;
+    world.check(&world.view(), FIRST, Span::new(0, 320)).await;
+    for end in [280, 270] {
+        world.check(&orphaned, FIRST, Span::new(0, end)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tip_is_read_once_for_all_questions_even_through_compaction() {
+    let mut world = World::new(2, ReadConfig::default()).await;
+    world.index(&[windows(0, 2)], 0, None).await;
+    world.follow(windows(2, 3), 0).await;
+    let (before, family) = (world.view(), Family::Balances);
+    let accounts = world.accounts(&before, family).await;
+    world.holder.read(&before, family, &accounts[..1], all_legs(windows(0, 3))).await.unwrap();
+    world.follower.read(&before, family, &accounts[..1], all_legs(windows(0, 3))).await.unwrap();
+    assert_eq!(world.take_scanned(&before).len(), 64);
+    world.settle();
+    world.compact(windows(2, 3)).await;
+    for (view, span) in itertools::iproduct!([&before, &world.view()], [windows(0, 3), Span::new(140, 170)]) {
+        let found = world.holder.read(view, family, &accounts[1..], all_legs(span)).await.unwrap();
+        assert!(legs_of(&found) == world.expected(view, family, &accounts[1..], span).await);
+        world.check_emitted(&world.holder, view, FIRST, span.last()).await.unwrap();
+        assert_eq!(world.take_scanned(view), [0; 0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_decoder_version_has_its_own_legs_and_facts() {
+    let (world, seen) = (World::new(8, ReadConfig::default()).await, SeenEmitters::default());
+    world.index(&[windows(0, 4)], 0, Some(&seen)).await;
+    world.check(&world.view(), FIRST, windows(0, 8)).await;
+    world.add_abi().await;
+    world.index(&[windows(4, 8)], 0, Some(&seen)).await;
+    let (view, mut counts) = (world.view(), Vec::new());
+    for version in [view.decoders.active, FIRST] {
+        world.check(&view, version, windows(0, 8)).await;
+        let (family, span) = (Family::Undecoded(version), windows(0, 8));
+        counts.push(world.expected(&view, family, &world.accounts(&view, family).await, span).await.len());
+    }
+    assert!(counts[0] < counts[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_scan_is_left_to_runs_that_are_coming() {
+    let world = World::new(8, impatient(FOR_EVER)).await;
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 8));
+    let accounts = world.accounts(&view, family).await;
+    let build = async {
+        for nth in 0..2 {
+            tokio::time::sleep(MOMENT).await;
+            world.index(&[windows(4 * nth, 4 * nth + 4)], 0, None).await;
+        }
+    };
+    let read = world.forgetful.read(&view, family, &accounts, all_legs(span));
+    let (found, emitted, ()) =
+        tokio::join!(read, world.check_emitted(&world.forgetful, &view, FIRST, span.last()), build);
+    assert!(emitted.is_ok() && legs_of(&found.unwrap()) == world.expected(&view, family, &accounts, span).await);
+    assert_eq!(world.take_scanned(&view), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_waits_for_runs_that_nobody_builds_and_no_job_waits_at_all() {
+    let world = World::new(4, impatient(FOR_EVER)).await;
+    world.add_abi().await;
+    let (view, span) = (world.view(), windows(0, 4));
+    let accounts = world.accounts(&view, Family::Balances).await;
+    let reader = &world.forgetful;
+    let reads = async {
+        reader.read(&view, Family::Undecoded(FIRST), &accounts, all_legs(span)).await.unwrap();
+        reader.read_in_background(&view, Family::Balances, &accounts[..9], all_legs(span)).await.unwrap();
+        world.stop_the_worker();
+        world.check(&view, FIRST, span).await;
+    };
+    tokio::time::timeout(Duration::from_secs(120), reads).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_no_run_comes_the_scan_outlives_its_question_and_serves_the_next_at_a_later_block() {
+    let mut world = World::new(6, impatient(MOMENT)).await;
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 6));
+    let accounts = world.accounts(&view, family).await;
+    let not_ready = Some(ReadError::NotReady(span));
+    assert_eq!(world.forgetful.read(&view, family, &accounts, all_legs(span)).await.err(), not_ready);
+    assert_eq!(world.forgetful.emitted(&view, FIRST, span.last()).await.err(), not_ready);
+    world.backfill(2).await;
+    let (view, mut scanned) = (world.view(), Vec::new());
+    for span in [span, windows(0, 8)] {
+        let found = loop {
+            let emitted = world.check_emitted(&world.forgetful, &view, FIRST, span.last()).await;
+            match emitted.and(world.forgetful.read(&view, family, &accounts, all_legs(span)).await) {
+                Err(ReadError::NotReady(_)) => {}
+                found => break found.unwrap(),
+            }
+        };
+        assert!(legs_of(&found) == world.expected(&view, family, &accounts, span).await);
+        scanned = world.take_scanned(&view);
+    }
+    assert_eq!(scanned, [384, 448]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_follower_reads_each_blocks_facts_once_in_a_generation() {
+    let world = World::new(6, ReadConfig::default()).await;
+    let runs = [world.index(&[windows(0, 3)], 0, None).await, world.index(&[windows(3, 6)], 0, None).await];
+    while !runs.iter().all(|run| world.store.read.lock().contains(run)) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let ask = async || {
+        world.check_emitted(&world.follower, &world.view(), FIRST, 383).await.unwrap();
+        std::mem::take(&mut *world.store.read.lock())
+    };
+    ask().await;
+    world.merge().await;
+    assert_eq!(ask().await, [].into());
+    world.ledger.apply(Command::DiscardIndex { span: windows(9, 10), file: None }).unwrap();
+    let read = ask().await;
+    assert!(world.view().accounts.of(Family::Balances).by_id.keys().all(|run| read.contains(run)));
+}
