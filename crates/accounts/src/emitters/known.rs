@@ -16,7 +16,7 @@ use ledger::runs::RunId;
 use ledger::{DecoderVersion, FileId, IndexGeneration, State, View};
 use locator::Spans;
 use parking_lot::Mutex;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use store::{Cache, blocking};
 
 /// That of balances, and those of the active decoder, the next, and a few that questions name.
@@ -28,6 +28,9 @@ const TABLE_WEIGHT: usize = 64 << 10;
 /// Runs that are read at once, and shards of each. A shard of a large run may list a million contracts.
 const RUNS_AT_ONCE: usize = 4;
 const SHARDS_AT_ONCE: usize = 4;
+
+/// After so many runs, the rest are planned again.
+const RUNS_PER_VIEW: usize = 32;
 
 /// So few facts are noted on the caller's thread.
 const FEW_FACTS: usize = 2048;
@@ -66,6 +69,8 @@ struct Known {
     firsts: FirstBlocks,
     /// The blocks whose facts it has.
     read: Mutex<Spans>,
+    /// The shards that it has of other runs. A run that fails in part is taken up from there.
+    shards_read: Mutex<BTreeSet<FileId>>,
     /// Each is held by whoever reads from that kind of source, so that the others wait and then find the blocks read.
     runs_turn: tokio::sync::Mutex<()>,
     scan_turns: [Arc<tokio::sync::Mutex<()>>; 2],
@@ -144,6 +149,15 @@ impl Reader {
     }
 }
 
+/// The lowest runs that have some of `blocks`.
+fn due_runs(view: &State, family: Family, blocks: &Spans) -> Vec<RunId> {
+    let Some((first, last)) = blocks.0.first().zip(blocks.0.last()) else { return Vec::new() };
+    let lowest =
+        |run: &Run| run.cover_in(Span::new(first.start, last.end)).iter().find_map(|&it| blocks.within(it).next());
+    let due = view.accounts.of(family).by_id.iter().filter_map(|(&id, run)| Some((lowest(run)?, id)));
+    due.k_smallest(RUNS_PER_VIEW).map(|(_, id)| id).collect()
+}
+
 impl Parts {
     async fn tables(self: &Arc<Self>, view: &View, family: Family, end: Height) -> Result<Tables, ReadError> {
         let (settled, settled_end) = (self.emitters.known(view, family), view.log.frontier.min(end));
@@ -183,23 +197,18 @@ impl Parts {
     ) -> Result<(), ReadError> {
         let (mut patience, mut unreadable) = (Patience::new(self.patience, family, span), Vec::new());
         loop {
-            let (this, seen, table, skipped) = (self.clone(), view.clone(), known.clone(), unreadable.clone());
-            let from_runs = async move { Ok(this.learn_from_runs(&seen, family, &table, span, &skipped).await) };
-            let failed = patience.outliving(from_runs).await?;
-            if !failed.is_empty() {
-                unreadable.extend(failed);
-                patience::move_on(&self.remote, &mut view, span);
-                continue;
-            }
+            let (this, table) = (self.clone(), known.clone());
+            let from_runs = async move { Ok(this.learn_from_runs(view, family, &table, span, unreadable).await) };
+            (view, unreadable) = patience.outliving(from_runs).await?;
             let (small, large) = self.recent.split(&view, &known.unread(&Spans(vec![span])))?;
             self.learn_recent(&view, family, known, &small).await?;
             if large.0.is_empty() {
                 return Ok(());
             }
-            let is_long = self.scanner.is_long(&view, &scan::targets(&view, &large.0));
+            let is_long = self.scanner.is_long::<Facts>(&view, &scan::targets(&view, &large.0));
             let turn = &known.scan_turns[usize::from(is_long)];
             if is_long && turn.try_lock().is_ok() {
-                match patience.wait_for_runs(&self.remote, &view).await {
+                match patience.wait_for_runs(&self.remote, &view, &mut unreadable).await {
                     Waited::Came(newer) => {
                         view = newer;
                         continue;
@@ -217,28 +226,34 @@ impl Parts {
     }
 
     /// Reads the runs that cover blocks of `span` which are not known. Gives those that failed.
+    ///
+    /// It keeps to the newest view. A node that has fallen behind the workers so reads their runs' merges, which have
+    /// each fact only once.
     async fn learn_from_runs(
         &self,
-        view: &View,
+        mut view: View,
         family: Family,
         known: &Arc<Known>,
         span: Span,
-        unreadable: &[RunId],
-    ) -> Vec<RunId> {
-        let unread = known.unread(&Spans(vec![span])).without(&holes(view, family, span, unreadable));
-        let (Some(first), Some(last), mut failed) = (unread.0.first(), unread.0.last(), Vec::new()) else {
-            return Vec::new();
-        };
-        let first_unread =
-            |run: &Run| run.cover_in(Span::new(first.start, last.end)).iter().find_map(|&it| unread.within(it).next());
-        let due = view.accounts.of(family).by_id.iter().filter_map(|(&id, run)| Some((first_unread(run)?, id)));
-        // A few at a time, so that a question about early blocks is not behind the follower for long.
-        for some in due.sorted_unstable().collect_vec().chunks(RUNS_AT_ONCE) {
-            let _turn = known.runs_turn.lock().await;
-            let reads = some.iter().map(|&(_, id)| self.learn_run(view, family, known, id).boxed()).collect_vec();
-            failed.extend(future::join_all(reads).await.into_iter().filter_map(Result::err));
+        mut unreadable: Vec<RunId>,
+    ) -> (View, Vec<RunId>) {
+        loop {
+            let due = due_runs(
+                &view,
+                family,
+                &known.unread(&Spans(vec![span])).without(&holes(&view, family, span, &unreadable)),
+            );
+            if due.is_empty() {
+                return (view, unreadable);
+            }
+            // A few at a time, so that a question about early blocks is not behind the follower for long.
+            for some in due.chunks(RUNS_AT_ONCE) {
+                let _turn = known.runs_turn.lock().await;
+                let reads = some.iter().map(|&id| self.learn_run(&view, family, known, id).boxed()).collect_vec();
+                unreadable.extend(future::join_all(reads).await.into_iter().filter_map(Result::err));
+            }
+            patience::move_on(&self.remote, &mut view, span);
         }
-        failed
     }
 
     async fn learn_run(&self, view: &View, family: Family, known: &Arc<Known>, id: RunId) -> Result<(), RunId> {
@@ -256,14 +271,17 @@ impl Parts {
         let read = async |shard: FileId| {
             let file = view.files.get(shard).ok_or_else(|| unavailable("a shard is not listed"))?;
             known.add(self.files.facts(file, &view.contracts).await?).await;
+            known.shards_read.lock().insert(shard);
             Ok::<_, ReadError>(())
         };
-        let reads = run.shards.iter().map(|&shard| read(shard).boxed()).collect_vec();
+        let due = run.shards.iter().filter(|shard| !known.shards_read.lock().contains(shard));
+        let reads = due.map(|&shard| read(shard).boxed()).collect_vec();
         stream::iter(reads).buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await.map_err(|error| {
             tracing::debug!(%error, "a run's facts were not read, and are taken from the events");
             id
         })?;
         known.mark_read(cover.0);
+        run.shards.iter().for_each(|shard| _ = known.shards_read.lock().remove(shard));
         Ok(())
     }
 
@@ -281,7 +299,7 @@ impl Parts {
         Ok(())
     }
 
-    /// What it has read stays known if it fails.
+    /// What it has read stays known if it fails. It stops early if runs have given the rest.
     async fn learn_by_scan(
         self: &Arc<Self>,
         view: &View,
@@ -292,7 +310,9 @@ impl Parts {
     ) -> Result<(), ReadError> {
         let scanning = self.scanning(view, family, Facts, class);
         let mut replies = scanning.run(scan::targets(view, &blocks.0));
-        while let Some(reply) = replies.try_next().await? {
+        while !known.unread(blocks).0.is_empty()
+            && let Some(reply) = replies.try_next().await?
+        {
             let (targets, facts): (Vec<Target>, Vec<_>) = reply.into_iter().unzip();
             known.add(facts.concat()).await;
             known.mark_read(targets.iter().map(|target| target.span));
@@ -321,7 +341,11 @@ impl Parts {
         let settled = Span::new(0, view.log.frontier);
         let mut failed = Vec::new();
         for family in [Family::Balances].into_iter().chain(view.decoders.wanted().into_iter().map(Family::Undecoded)) {
-            failed.extend(self.learn_from_runs(view, family, &self.emitters.known(view, family), settled, &[]).await);
+            failed.extend(
+                self.learn_from_runs(view.clone(), family, &self.emitters.known(view, family), settled, Vec::new())
+                    .await
+                    .1,
+            );
         }
         let tip = Span::new(
             view.log.history_end.max(view.log.frontier.saturating_sub(FOLLOWED_BLOCKS)),

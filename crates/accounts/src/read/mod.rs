@@ -239,7 +239,7 @@ impl Parts {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
             let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;
             if scan.as_ref().is_some_and(|scan| scan.may_wait()) {
-                match patience.wait_for_runs(&self.remote, &view).await {
+                match patience.wait_for_runs(&self.remote, &view, &mut unreadable).await {
                     Waited::Came(newer) => {
                         view = newer;
                         continue;

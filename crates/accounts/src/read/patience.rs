@@ -6,6 +6,7 @@
 use super::{ReadError, unavailable};
 use crate::Family;
 use corvid::Span;
+use ledger::runs::RunId;
 use ledger::{Segment, State, View};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// How often a question that waits looks for new runs.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How many times at most it tries a run again that could not be read.
+const RETRIES: u32 = 16;
+
 pub enum Waited {
-    /// This view has more of them.
+    /// This view may have more that can be read.
     Came(View),
     /// Some came, but the time is up.
     StillComing,
@@ -26,24 +30,31 @@ pub enum Waited {
 pub struct Patience {
     family: Family,
     span: Span,
+    limit: Duration,
     deadline: Instant,
     has_seen_runs_come: bool,
 }
 
 impl Patience {
     pub fn new(limit: Duration, family: Family, span: Span) -> Self {
-        Self { family, span, deadline: Instant::now() + limit, has_seen_runs_come: false }
+        Self { family, span, limit, deadline: Instant::now() + limit, has_seen_runs_come: false }
     }
 
-    pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View) -> Waited {
+    /// It gives runs that were `unreadable` another chance now and then, since their holders may only be starting.
+    pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View, unreadable: &mut Vec<RunId>) -> Waited {
         let uncovered = |view: &State| view.accounts.of(self.family).uncovered(self.span).map(Span::len).sum::<u64>();
         let (before, mut newer) = (uncovered(view), view.clone());
+        let retry_at = Instant::now() + self.limit / RETRIES;
         while Instant::now() < self.deadline {
             if !move_on(remote, &mut newer, self.span) || !is_built(&newer, self.family, self.span) {
                 return Waited::NoneComing;
             }
             if uncovered(&newer) < before {
                 self.has_seen_runs_come = true;
+                return Waited::Came(newer);
+            }
+            if !unreadable.is_empty() && retry_at <= Instant::now() {
+                unreadable.clear();
                 return Waited::Came(newer);
             }
             sleep(POLL_INTERVAL).await;
@@ -66,13 +77,7 @@ impl Patience {
 }
 
 fn is_built(view: &State, family: Family, span: Span) -> bool {
-    let is_wanted = match family {
-        Family::Balances => true,
-        Family::Undecoded(version) => {
-            let pins = |it: &ledger::Period| it.terms.decoder_version == version && span.end <= it.horizon() + 1;
-            view.decoders.wanted().contains(&version) || view.periods.iter().any(pins)
-        }
-    };
+    let is_wanted = view.families().get(&family).is_some_and(|&end| span.end.min(view.log.frontier) <= end);
     is_wanted && view.nodes.iter().any(|node| node.info.roles.worker && view.nodes.is_up(&node.info.name))
 }
 

@@ -152,7 +152,7 @@ impl Parts {
             None => Spans::default(),
         };
         let targets = scan::targets(view, &located.0);
-        let is_long = class != Class::Background && self.scanner.is_long(view, &targets);
+        let is_long = class != Class::Background && self.scanner.is_long::<Legs>(view, &targets);
         let pages: u64 = targets.iter().map(|target| target.pages).sum();
         let is_look_up = pages <= LOOK_UP_PAGES && accounts.addresses.len() <= LOOK_UP_ACCOUNTS && !is_long;
         let class = class.max(if is_look_up { Class::LookUp } else { Class::of_scan(is_long) });

@@ -60,6 +60,8 @@ impl Target {
 /// What a scan is for.
 pub trait Subject: Clone + Send + Sync + Serialize + DeserializeOwned + 'static {
     const CALL: &'static str;
+    /// What a page costs, beside one that is searched for a few accounts.
+    const PAGE_COST: u64;
     type Found: Send + Serialize + DeserializeOwned + 'static;
 
     fn read(self, reading: Reading) -> BoxFuture<'static, Result<Self::Found, ReadError>>;
@@ -82,6 +84,7 @@ impl Legs {
 
 impl Subject for Legs {
     const CALL: &'static str = "accounts.scan";
+    const PAGE_COST: u64 = 1;
     type Found = Slices;
 
     fn read(self, reading: Reading) -> BoxFuture<'static, Result<Slices, ReadError>> {
@@ -102,6 +105,7 @@ pub struct Facts;
 
 impl Subject for Facts {
     const CALL: &'static str = "accounts.scan_facts";
+    const PAGE_COST: u64 = 8;
     type Found = Arc<[Fact]>;
 
     fn read(self, reading: Reading) -> BoxFuture<'static, Result<Arc<[Fact]>, ReadError>> {
@@ -187,9 +191,9 @@ impl Scanner {
         }
     }
 
-    pub fn is_long(&self, view: &State, targets: &[Target]) -> bool {
+    pub fn is_long<S: Subject>(&self, view: &State, targets: &[Target]) -> bool {
         let stores = view.nodes.iter().filter(|node| node.info.roles.store).count().max(1);
-        targets.iter().map(|target| target.pages).sum::<u64>() > self.long_pages * stores as u64
+        targets.iter().map(|target| target.pages).sum::<u64>() * S::PAGE_COST > self.long_pages * stores as u64
     }
 }
 

@@ -106,7 +106,7 @@ async fn a_busy_account_ends_the_span_for_all_sources() {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_view_gets_its_own_branch() {
     let mut world = World::new(4, ReadConfig::default()).await;
-    world.index(&[windows(0, 4)], 0, None).await;
+    let run = world.index(&[windows(0, 4)], 0, None).await;
     world.follow(Span::new(256, 280), 700).await;
     let orphaned = world.view();
     world.check(&orphaned, FIRST, Span::new(0, 280)).await;
@@ -116,6 +116,8 @@ async fn each_view_gets_its_own_branch() {
     world.settle();
     world.index(&[windows(4, 5)], 0, None).await;
     world.check(&world.view(), FIRST, Span::new(0, 320)).await;
+    // A run that fails makes a read look for a newer view.
+    world.store.files.lose(run);
     for end in [280, 270] {
         world.check(&orphaned, FIRST, Span::new(0, end)).await;
     }
@@ -171,6 +173,24 @@ async fn a_long_scan_is_left_to_runs_that_are_coming() {
     let read = world.forgetful.read(&view, family, &accounts, all_legs(span));
     let (found, emitted, ()) =
         tokio::join!(read, world.check_emitted(&world.forgetful, &view, FIRST, span.last()), build);
+    assert!(emitted.is_ok() && legs_of(&found.unwrap()) == world.expected(&view, family, &accounts, span).await);
+    assert_eq!(world.take_scanned(&view), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_fails_for_a_moment_is_tried_again_in_place_of_a_long_scan() {
+    let world = World::new(4, impatient(Duration::from_secs(16))).await;
+    let run = world.index(&[windows(0, 4)], 2, None).await;
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 4));
+    let accounts = world.accounts(&view, family).await;
+    world.store.damaged.lock().insert(run);
+    let heal = async {
+        tokio::time::sleep(MOMENT).await;
+        world.store.damaged.lock().clear();
+    };
+    let read = world.forgetful.read(&view, family, &accounts, all_legs(span));
+    let (found, emitted, ()) =
+        tokio::join!(read, world.check_emitted(&world.forgetful, &view, FIRST, span.last()), heal);
     assert!(emitted.is_ok() && legs_of(&found.unwrap()) == world.expected(&view, family, &accounts, span).await);
     assert_eq!(world.take_scanned(&view), [0; 0]);
 }

@@ -160,7 +160,7 @@ impl World {
     async fn seal(&self, grant: &Grant, span: Span) -> (Vec<File>, Segment) {
         let decoders = self.view().decoders.clone();
         let mut sealer = Sealer::new(&[Decoder::of(&decoders, decoders.active).unwrap()], 0);
-        span.heights().for_each(|at| sealer.push(&self.blocks[at as usize].clone().verify().unwrap()).unwrap());
+        span.heights().for_each(|at| sealer.push(self.blocks[at as usize].clone().verify().unwrap()).unwrap());
         let sealed = sealer.finish(&[]).unwrap();
         let files = self.put(grant, vec![sealed.records, sealed.events]).await;
         let (records, events) = (files[0].id, files[1].id);
