@@ -63,6 +63,12 @@ impl Amount {
         U256::from_limbs([a, b, c, d])
     }
 
+    /// In two's complement, least significant first.
+    #[inline]
+    pub fn limbs(&self) -> &[u64; 5] {
+        self.0.as_limbs()
+    }
+
     /// In two's complement.
     #[inline]
     pub fn to_be_bytes(&self) -> [u8; 40] {

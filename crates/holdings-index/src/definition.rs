@@ -88,7 +88,7 @@ impl Definition {
                 let (_, rows) = funds.get(name, *since).filter(|(then, _)| then == since)?;
                 // Nearly every fund's rows can be shared with the registry.
                 let are_apart = rows.array_windows().all(|[a, b]| !runs_into(a, b)) && rows.iter().all(has_blocks);
-                (key_of(&funds.digest_of([name], *since).0), if are_apart { rows } else { united(&rows).into() })
+                (key_of_fund(funds, name, *since), if are_apart { rows } else { united(&rows).into() })
             }
             &Name::Wallet(wallet) => return Some(Self::of_wallet(wallet)),
             Name::Part(_) => return None,
@@ -137,6 +137,11 @@ impl Definition {
     pub fn has_zero_address(&self, first: Height, last: Height) -> bool {
         self.stakes_on(Address::ZERO).any(|stake| stake.from_block <= last && first < end_of(stake))
     }
+}
+
+/// It costs a pass over the fund, unless that has not changed since `version`.
+pub fn key_of_fund(funds: &Funds, name: &String, version: FundsVersion) -> Key {
+    key_of(&funds.digest_of([name], version).0)
 }
 
 fn key_of(hash: &[u8; 32]) -> Key {

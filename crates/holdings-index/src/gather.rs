@@ -2,12 +2,12 @@
 
 use crate::HoldingsError;
 use crate::cache::Definitions;
-use crate::definition::{Definition, Name};
+use crate::definition::{Definition, Name, key_of_fund};
 use crate::direct::{Direct, first_of};
 use crate::order::{Detail, Extent, Focus};
 use crate::section::Excerpt;
 use crate::shared::Shared;
-use crate::sums::{Stored, Sums};
+use crate::sums::{self, Stored, Sums};
 use accounts::{Family, TokenRange, token_range::finest_of};
 use corvid::{Address, Span};
 use futures::FutureExt;
@@ -18,6 +18,9 @@ use std::{sync::Arc, time::Duration};
 use store::blocking;
 
 const SHARED_STAKES: usize = 512;
+
+/// In events. The stored sums lag the tip by far fewer.
+const MUCH_OF_HISTORY: u64 = 1 << 20;
 
 /// Without stored sums to go by, a definition whose work is shared has a range of tokens for so many stakes.
 const STAKES_PER_RANGE: usize = 256;
@@ -144,7 +147,7 @@ impl Gatherer {
             return Ok(vec![Vec::new(); definitions.len()]);
         }
         let stored = match definitions.iter().any(|it| it.name.since().is_some()) {
-            true => self.sums.read(view, definitions, order.extent(family, *span)).boxed().await?,
+            true => self.sums.read(view, definitions, order.extent(family, *span), &order.focus).boxed().await?,
             false => definitions.iter().map(|_| Stored { excerpts: Vec::new(), lacking: vec![*span] }).collect(),
         };
         // Definitions that lack the same blocks are read together, unless each has its work shared.
@@ -200,7 +203,8 @@ impl Gatherer {
 
 /// Whether a fund has many wallets, and no stored sums of much of its history. A question about it may then take seconds.
 pub fn is_being_summed(view: &State, fund: &str) -> bool {
-    view.funds.get(fund, view.funds.version).is_some_and(|(_, rows)| rows.len() >= SHARED_STAKES)
+    let is_large = view.funds.get(fund, view.funds.version).is_some_and(|(_, rows)| rows.len() >= SHARED_STAKES);
+    is_large && sums::lacks(view, key_of_fund(&view.funds, &fund.into(), view.funds.version), MUCH_OF_HISTORY)
 }
 
 fn naming(definitions: &[Arc<Definition>], error: HoldingsError) -> HoldingsError {

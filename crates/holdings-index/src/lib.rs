@@ -10,7 +10,6 @@ pub mod cpu;
 pub mod definition;
 pub mod direct;
 mod error;
-pub mod file;
 pub mod gather;
 pub mod order;
 pub mod posting;

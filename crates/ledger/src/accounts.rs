@@ -271,7 +271,9 @@ impl State {
     }
 
     /// Whatever was worked out from the index for the blocks in `reach` may be wrong. Every discard ends here.
-    pub(crate) fn discard_derived(&mut self, _reach: Span) {
+    pub(crate) fn discard_derived(&mut self, reach: Span) {
+        let dropped = self.sums.discard(reach);
+        self.files.unlist(dropped, self.revision);
         self.index_generation = self.index_generation.next();
     }
 }

@@ -134,6 +134,7 @@ pub enum Command {
     Refuse(Refusal),
     /// What it discards is taken to be lost. For a run that may be wrong there is [`Command::DiscardIndex`].
     Accounts(Family, RunChange),
+    Sums(crate::sums::SumsChange),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -241,6 +242,8 @@ pub enum Work {
     /// Copies of listed files that are now in the archive.
     Upload(Vec<(FileId, crate::ArchiveCopy)>),
     Accounts(Box<AccountsWork>),
+    /// The file of a job on funds' sums.
+    Sums(FileId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

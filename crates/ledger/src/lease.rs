@@ -25,6 +25,7 @@ pub enum Task {
     Archive,
     Locate(RunTask),
     Accounts(Family, RunTask),
+    Sums(crate::sums::JobId),
 }
 
 impl Task {
@@ -33,7 +34,9 @@ impl Task {
             (Task::Tip, Task::Tip) => true,
             (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
             (Task::Index(a), Task::Index(b)) => a.excludes(b),
-            (Task::Locate(RunTask::Shard(..)) | Task::Accounts(_, RunTask::Shard(..)), _) => self == other,
+            (Task::Locate(RunTask::Shard(..)) | Task::Accounts(_, RunTask::Shard(..)) | Task::Sums(_), _) => {
+                self == other
+            }
             _ => false,
         }
     }

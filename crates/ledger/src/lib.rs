@@ -50,6 +50,7 @@ mod stamp;
 mod state;
 pub mod stored;
 mod successor;
+pub mod sums;
 mod takeover;
 mod tokens;
 mod vitals;

@@ -29,6 +29,7 @@ impl State {
             index: _,
             locator: _,
             accounts: _,
+            sums: _,
             contracts: _,
             salvage: _,
             left_out: _,

@@ -88,6 +88,9 @@ pub struct State {
     #[serde(deserialize_with = "crate::stored::added_since_0_6")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub accounts: crate::accounts::AccountRuns,
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub sums: crate::sums::Sums,
 }
 
 impl Serialize for State {
@@ -281,6 +284,10 @@ impl State {
                 self.files.unlist(dropped, self.revision);
             }
             Command::Accounts(family, change) => self.change_runs(family, change)?,
+            Command::Sums(change) => {
+                let dropped = self.sums.change(change, &self.log)?;
+                self.files.unlist(dropped, self.revision);
+            }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
             Command::RemoveFund(name) => return Ok(Outcome::Funds(self.funds.remove(&name))),
             Command::StageFunds(part) => self.staging.add(part, self.revision, self.funds.version)?,
@@ -426,6 +433,7 @@ impl State {
             Task::Rewrite(span) | Task::Decode(_, span) => self.log.is_settled_run(*span),
             Task::Locate(task) => self.locator.needs(*task),
             Task::Accounts(family, task) => self.is_indexed(*family) && self.accounts.of(*family).needs(*task),
+            Task::Sums(job) => self.sums.jobs.contains_key(job),
             Task::Index(_) => !self.rules.indexes_by_account(),
             Task::Copy | Task::Archive => true,
         };

@@ -85,6 +85,7 @@ impl State {
             index: next.index,
             locator: next.locator,
             accounts: next.accounts,
+            sums: next.sums,
             results: next.results,
             result_order: next.result_order,
             index_generation: next.index_generation,
@@ -160,7 +161,8 @@ impl State {
         }
         let absent = self.inventory().unarchived;
         let is_absent = |id: FileId| absent.contains(&id);
-        let dropped = [self.accounts.drop_files(is_absent), self.locator.drop_files(is_absent)];
+        let dropped =
+            [self.accounts.drop_files(is_absent), self.locator.drop_files(is_absent), self.sums.drop_files(is_absent)];
         self.files.unlist(dropped.concat(), self.revision);
     }
 

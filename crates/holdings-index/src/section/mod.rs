@@ -1,4 +1,4 @@
-//! One definition's postings over some blocks, by token. Segments' files, rollups and scans all use this form.
+//! One definition's postings over some blocks, by token. Stored sums and those made directly both have this form.
 
 mod codec;
 mod ids;
@@ -7,10 +7,11 @@ mod read;
 mod sums;
 mod write;
 
-pub(crate) use ids::{with_addresses, with_ids};
+pub(crate) use ids::with_addresses;
 pub use merge::{merge, merge_with_items};
-pub(crate) use read::{SectionHead, without_items};
-pub use sums::{combine_each, join, net, sum, sum_each};
+pub(crate) use read::{SectionHead, each_stored_posting};
+pub(crate) use sums::Adder;
+pub use sums::{combine_each, join, net, sum};
 pub use write::SectionWriter;
 
 use crate::HoldingsError;
@@ -61,6 +62,16 @@ fn put_origin(origin: Height, flags: u8, bytes: &mut Vec<u8>) {
     varint::put(origin << FLAG_BITS | u64::from(flags), bytes);
 }
 
+/// Takes where each of the finest ranges ends, or 0 if it has no token.
+fn table_of(ends: &[u32; FINEST]) -> [u8; TABLE_BYTES] {
+    let (mut table, mut last) = ([0; TABLE_BYTES], 0);
+    for (bytes, &end) in table.as_chunks_mut().0.iter_mut().zip(ends) {
+        last = end.max(last);
+        *bytes = last.to_le_bytes();
+    }
+    table
+}
+
 /// A section's tokens of one shard.
 pub fn cut(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
     let section = cut_tokens(section, shard)?;
@@ -68,7 +79,7 @@ pub fn cut(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
         return Ok(section);
     }
     let head = SectionHead::read(&section)?;
-    Ok(head.with_entries(&without_items(head.entries().rest)?))
+    Ok(head.with_entries(&read::without_items(head.entries().rest)?))
 }
 
 fn cut_tokens(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
@@ -95,7 +106,7 @@ fn cut_tokens(section: Bytes, shard: TokenRange) -> Result<Bytes, Malformed> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::posting::{ItemPosting, Posting};
+    use crate::posting::{ItemPosting, Kind, Posting};
     use corvid::{U256, token::Form};
     use ledger::Contracts;
     use std::collections::BTreeSet;
@@ -125,14 +136,22 @@ mod tests {
             written.iter().for_each(|(token, postings, items)| writer.push(token, postings, items));
             let (section, mut contracts) = (writer.finish(), Contracts::default());
             contracts.extend(tokens.into_iter().rev().step_by(3));
-            let stored = with_ids(&section, &contracts).unwrap();
-            assert!(stored.len() < section.len() && with_addresses(stored.clone(), &contracts) == Ok(section.clone()));
-            assert_eq!(with_addresses(stored.clone(), &Contracts::default()), Err(Malformed));
+            let mut with_ids = SectionWriter::new(1000);
+            let mut all = SectionHead::read(&section).unwrap().entries();
+            while let Some(entry) = all.take().unwrap() {
+                with_ids.push_entry(&entry.token().unwrap(), contracts.id_of(&entry.token().unwrap()), &entry);
+            }
+            let stored = with_ids.finish();
+            assert!(
+                stored.len() < section.len() && with_addresses(&stored, &contracts, |_| true) == Ok(section.clone())
+            );
+            assert_eq!(with_addresses(&stored, &Contracts::default(), |_| true), Err(Malformed));
 
             let has_table = SectionHead::read(&stored).unwrap().find(TokenRange::ALL, stored.len()).unwrap().is_some();
             assert_eq!(has_table, count == 5000);
             let whole = if has_table { stored } else { section };
-            let part = |shard| entries(with_addresses(cut(whole.clone(), shard).unwrap(), &contracts).unwrap());
+            let part =
+                |shard| entries(with_addresses(&cut(whole.clone(), shard).unwrap(), &contracts, |_| true).unwrap());
             for shards in [1, 2, 8, 64].map(TokenRange::split) {
                 assert!(shards.iter().all(|&shard| part(shard).iter().all(|(token, ..)| shard.has(token))));
                 assert!(shards.into_iter().flat_map(part).eq(written.iter().cloned()));

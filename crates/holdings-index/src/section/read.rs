@@ -1,11 +1,12 @@
 //! Walks a section's entries. Each has its length, so only the wanted ones are decoded.
 
 use super::codec::{take_item_id, take_posting, take_varint};
-use super::{Excerpt, FLAG_BITS, HALF_BYTES, HAS_IDS, HAS_TABLE, Malformed, TABLE_BYTES, put_origin, rank};
+use super::{Excerpt, FLAG_BITS, HALF_BYTES, HAS_IDS, HAS_TABLE, Malformed, TABLE_BYTES, put_origin, rank, table_of};
 use crate::posting::{ItemPosting, Posting};
-use accounts::token_range::TokenRange;
+use accounts::token_range::{FINEST, TokenRange, finest_of};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256};
+use ledger::Contracts;
 use std::ops::Range;
 
 /// How a run of postings names its token.
@@ -161,6 +162,11 @@ impl Entry<'_> {
     }
 
     #[inline(always)]
+    pub fn token_in(&self, contracts: &Contracts) -> Result<Address, Malformed> {
+        self.id().map_or_else(|| self.token(), |id| contracts.get(id).copied().ok_or(Malformed))
+    }
+
+    #[inline(always)]
     pub fn id(&self) -> Option<u32> {
         if let &[low, middle, high] = self.name { Some(u32::from_le_bytes([low, middle, high, 0])) } else { None }
     }
@@ -192,32 +198,45 @@ impl Entry<'_> {
 impl Excerpt {
     /// Gives each posting with its token and its item.
     pub fn each_posting(&self, mut each: impl FnMut(&Address, Option<&U256>, &Posting)) -> Result<(), Malformed> {
-        if self.section.is_empty() {
-            return Ok(());
-        }
-        let head = SectionHead::read(&self.section)?;
-        let (mut entries, mut last) = (head.entries(), None);
-        while let Some(entry) = entries.take()? {
-            let token = entry.token()?;
-            if last.replace(rank(&token)) >= Some(rank(&token)) {
-                return Err(Malformed);
+        each_stored_posting(&self.section, &Contracts::default(), |token, item, posting| {
+            if self.sources.contains(posting.source) {
+                each(token, item, posting);
             }
-            for (run, are_items) in [(entry.postings, false), (entry.items, true)] {
-                run.each(
-                    head.origin,
-                    #[inline(always)]
-                    |posting, rest| {
-                        let item = if are_items { Some(take_item_id(rest)?) } else { None };
-                        if self.sources.contains(posting.source) {
-                            each(&token, item.as_ref(), &posting);
-                        }
-                        Ok(())
-                    },
-                )?;
-            }
-        }
-        Ok(())
+        })
     }
+}
+
+/// The same for a whole section, which may have IDs. It also checks that every token is where a look-up would search for it.
+#[inline(always)]
+pub(crate) fn each_stored_posting(
+    section: &[u8],
+    contracts: &Contracts,
+    mut each: impl FnMut(&Address, Option<&U256>, &Posting),
+) -> Result<(), Malformed> {
+    if section.is_empty() {
+        return Ok(());
+    }
+    let head = SectionHead::read(section)?;
+    let (mut entries, mut last, mut ends) = (head.entries(), None, [0; FINEST]);
+    while let Some(entry) = entries.take()? {
+        let token = entry.token_in(contracts)?;
+        if last.replace(rank(&token)) >= Some(rank(&token)) {
+            return Err(Malformed);
+        }
+        ends[usize::from(finest_of(&token))] = (head.rest.len() - entries.rest.len()) as u32;
+        for (run, are_items) in [(entry.postings, false), (entry.items, true)] {
+            run.each(
+                head.origin,
+                #[inline(always)]
+                |posting, rest| {
+                    let item = if are_items { Some(take_item_id(rest)?) } else { None };
+                    each(&token, item.as_ref(), &posting);
+                    Ok(())
+                },
+            )?;
+        }
+    }
+    if head.table.is_none_or(|table| *table == table_of(&ends)) { Ok(()) } else { Err(Malformed) }
 }
 
 impl Run<'_> {

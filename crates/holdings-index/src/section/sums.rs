@@ -57,11 +57,6 @@ fn sum_by(
     Ok(writer.finish())
 }
 
-/// The [`sum`] of each definition's excerpts, for a file of the index.
-pub async fn sum_each(excerpts: Vec<Vec<Excerpt>>, span: Span) -> Result<Vec<Bytes>, Malformed> {
-    store::blocking(move || excerpts.iter().map(|excerpts| sum(excerpts, span)).collect()).await
-}
-
 /// Applies `combine` to each definition's excerpts of a question's shard.
 pub async fn combine_each<T: Send + 'static>(
     excerpts: Vec<Vec<Excerpt>>,
@@ -77,7 +72,7 @@ fn writer_for(excerpts: &[Excerpt], span: Span) -> SectionWriter {
 }
 
 /// Sums the postings of one token or item after another.
-struct Adder {
+pub(crate) struct Adder {
     end: Height,
     until: Height,
     sums: Vec<Posting>,
@@ -85,7 +80,20 @@ struct Adder {
     later: Vec<Posting>,
 }
 
+impl Default for Adder {
+    fn default() -> Self {
+        Self::new(Span::new(0, 0), Height::MAX)
+    }
+}
+
 impl Adder {
+    /// For blocks that end at `end`.
+    #[inline(always)]
+    pub(crate) fn sums_until(&mut self, end: Height, postings: impl Iterator<Item = Posting>) -> &[Posting] {
+        self.end = end;
+        self.sums(postings)
+    }
+
     fn new(span: Span, until: Height) -> Self {
         Self { end: span.end, until, sums: Vec::new(), later: Vec::new() }
     }

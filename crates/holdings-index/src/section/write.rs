@@ -2,7 +2,7 @@
 
 use super::codec::{put_block, put_body, put_first, put_item_id};
 use super::read::{Entry, Spelling};
-use super::{HALF_BYTES, HAS_IDS, HAS_TABLE, HEAD_BYTES, TABLED_BYTES, put_origin};
+use super::{HALF_BYTES, HAS_IDS, HAS_TABLE, HEAD_BYTES, TABLED_BYTES, put_origin, table_of};
 use crate::posting::{ItemPosting, Posting};
 use accounts::token_range::{FINEST, finest_of};
 use bytes::Bytes;
@@ -38,25 +38,37 @@ impl SectionWriter {
         if postings.is_empty() && items.is_empty() {
             return;
         }
-        self.push_own(token, postings.iter().copied());
+        self.push_own(token, None, postings);
         if !items.is_empty() {
-            self.push_items(|mut last, bytes| {
-                for (id, posting) in items {
-                    put_block(posting.source, &mut last, bytes);
-                    put_body(posting, bytes);
-                    put_item_id(id, bytes);
-                }
-            });
+            self.add_items(items);
         }
     }
 
-    /// Adds a token with its own postings.
+    /// Adds a token with its own postings. It is named by `id` if it has one.
     #[inline(always)]
-    pub(crate) fn push_own(&mut self, token: &Address, postings: impl Iterator<Item = Posting>) {
-        self.push_token(token, None, |mut last, bytes| {
+    pub(crate) fn push_own(&mut self, token: &Address, id: Option<u32>, postings: &[Posting]) {
+        self.push_token(token, id, |mut last, bytes| {
             for posting in postings {
                 put_block(posting.source, &mut last, bytes);
-                put_body(&posting, bytes);
+                put_body(posting, bytes);
+            }
+        });
+    }
+
+    /// The same with its items' postings instead.
+    #[inline(always)]
+    pub(crate) fn push_only_items(&mut self, token: &Address, id: Option<u32>, items: &[ItemPosting]) {
+        self.push_own(token, id, &[]);
+        self.add_items(items);
+    }
+
+    #[inline(always)]
+    fn add_items(&mut self, items: &[ItemPosting]) {
+        self.push_items(|mut last, bytes| {
+            for (id, posting) in items {
+                put_block(posting.source, &mut last, bytes);
+                put_body(posting, bytes);
+                put_item_id(id, bytes);
             }
         });
     }
@@ -126,19 +138,9 @@ impl SectionWriter {
 
     pub fn finish(mut self) -> Bytes {
         if self.bytes.len() >= TABLED_BYTES {
-            let ends = self.ends.iter().scan(0, |last, &end| {
-                *last = end.max(*last);
-                Some(*last)
-            });
-            let table: Vec<u8> = ends.flat_map(u32::to_le_bytes).collect();
-            self.bytes.splice(self.start..self.start, table);
+            self.bytes.splice(self.start..self.start, table_of(&self.ends));
             self.bytes[0] |= HAS_TABLE;
         }
         self.bytes.into()
-    }
-
-    /// The entries alone.
-    pub(super) fn entries(&self) -> &[u8] {
-        &self.bytes[self.start..]
     }
 }

@@ -1,12 +1,26 @@
 //! Large funds' stored sums. They are built in the background from the index by account, and only save work.
+//!
+//! A large definition is a *member* (`members`). Its postings over contiguous blocks are a *piece*, which is stored as a `tree`
+//! in a `file`. The first worker opens jobs for what is lacking or scattered (`plan`), and any worker does a `job`. A question
+//! has the files' holders sum what it needs (`read`).
 
-use crate::HoldingsError;
-use crate::definition::Definition;
-use crate::order::Extent;
-use crate::section::Excerpt;
-use accounts::Family;
-use corvid::{Height, Span};
-use ledger::{Ledger, View};
+mod audit;
+mod file;
+mod files;
+mod job;
+mod legs;
+mod measure;
+mod members;
+mod plan;
+mod postings;
+mod read;
+mod tree;
+mod upkeep;
+
+pub use read::{Size, Stored, lacks};
+
+use crate::cache::Definitions;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
@@ -18,29 +32,45 @@ pub struct Config {
     pub cache_bytes: u64,
     /// How long a file may have copies only on nodes that are down before it is made again.
     pub stranded: Duration,
+    /// A fund with no more rows has no stored sums.
+    pub small_fund_rows: usize,
+    /// Replaced versions that no period pins keep their sums up to as many rows as the current members have, or up to this.
+    pub least_replaced_rows: u64,
+    /// The legs or trees that one job holds, as they are stored. It takes about eight times as much memory in all.
+    pub job_bytes: usize,
+    /// About how many legs a leaf has.
+    pub leaf_legs: usize,
+    /// Blocks with fewer events may be read from the stored events, without waiting for runs.
+    pub scanned_events: u64,
+    /// So many further copies of a shared wallet's legs may always be in one job.
+    pub least_copied_legs: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { builds: true, cache_bytes: 192 << 20, stranded: ledger::STRANDED }
+        Self {
+            builds: true,
+            cache_bytes: 192 << 20,
+            stranded: ledger::STRANDED,
+            small_fund_rows: 32,
+            least_replaced_rows: 100_000,
+            job_bytes: 32 << 20,
+            leaf_legs: 4096,
+            scanned_events: 1 << 18,
+            least_copied_legs: 1 << 14,
+        }
     }
 }
 
-/// What the stored sums have of one definition's extent.
-pub struct Stored {
-    pub excerpts: Vec<Excerpt>,
-    /// The rest of its span, in order. That is to be summed directly.
-    pub lacking: Vec<Span>,
+pub struct Sums {
+    config: Config,
+    remote: Remote,
+    accounts: Arc<accounts::Reader>,
+    files: files::Files,
+    definitions: Definitions,
+    wanted: Mutex<members::Wanted>,
+    sharing: Mutex<members::Sharing>,
 }
-
-/// How large a definition is in the stored sums, so that an answer can be cut up.
-#[derive(Clone, Copy, Default)]
-pub struct Size {
-    /// Of its largest sum, with items or without.
-    pub bytes: usize,
-}
-
-pub struct Sums;
 
 impl Sums {
     pub fn start(
@@ -50,36 +80,17 @@ impl Sums {
         accounts: Arc<accounts::Reader>,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        Arc::new(Self)
-    }
-
-    /// For each definition. A wallet or a small fund lacks all of the span, at no cost.
-    pub async fn read(
-        &self,
-        view: &View,
-        definitions: &[Arc<Definition>],
-        extent: Extent,
-    ) -> Result<Vec<Stored>, HoldingsError> {
-        Ok(definitions.iter().map(|_| Stored { excerpts: Vec::new(), lacking: vec![extent.span] }).collect())
-    }
-
-    /// The first blocks of `span` in which the definition has a few thousand postings, if the stored sums have its start.
-    pub async fn window(
-        &self,
-        view: &View,
-        definition: &Definition,
-        span: Span,
-    ) -> Result<Option<Span>, HoldingsError> {
-        Ok(None)
-    }
-
-    /// `None` if it has no stored sums.
-    pub async fn size(&self, view: &View, definition: &Definition, has_items: bool) -> Option<Size> {
-        None
-    }
-
-    /// How many jobs are owed.
-    pub async fn backlog(&self) -> u64 {
-        0
+        let files = files::Files::new(remote.clone(), store, config.cache_bytes / 4 * 3);
+        let (definitions, (wanted, sharing)) = (Definitions::new(config.cache_bytes / 4), Default::default());
+        let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing });
+        let this = sums.clone();
+        routes.handle_question(move |read: read::Read| {
+            let this = this.clone();
+            async move { this.serve(read).await }
+        });
+        if sums.config.builds {
+            tokio::spawn(sums.clone().keep_up());
+        }
+        sums
     }
 }

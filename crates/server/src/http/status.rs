@@ -194,7 +194,7 @@ fn describe_lease(lease: &ledger::Lease) -> LeaseStatus {
         Task::Tip => ("tip", None),
         Task::Rewrite(span) => ("rewrite", Some(span)),
         Task::Decode(_, span) => ("decode", Some(span)),
-        Task::Index(_) | Task::Accounts(..) => ("index", None),
+        Task::Index(_) | Task::Accounts(..) | Task::Sums(_) => ("index", None),
         Task::Locate(_) => ("locate", None),
         Task::Copy => ("copy", None),
         Task::Archive => ("archive", None),

@@ -1,0 +1,237 @@
+//! Gets the legs of a job's wallets.
+
+use crate::HoldingsError;
+use crate::definition::{Definition, end_of};
+use crate::posting::Kind;
+use crate::section::Malformed;
+use accounts::format::{Slice, shard_of};
+use accounts::{Detail, Family, Leg, TokenRange, Total, Visitor, Want, each_leg};
+use corvid::{Address, Span};
+use foldhash::HashMap;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use itertools::Itertools;
+use ledger::{Contracts, State, View, sums::Member};
+use segment::Decoder;
+use std::{ops::Range, sync::Arc};
+use store::{Store, blocking};
+
+/// About what a stored leg takes.
+pub const LEG_BYTES: usize = 16;
+
+const WALLETS_PER_READ: usize = 4096;
+const READS_AT_ONCE: usize = 4;
+
+/// Wallets are read in the order of so many bits of their shards. So few shards serve each read, and each is a fair sample.
+const SHARD_BITS: u8 = 16;
+
+/// About how many events some settled blocks have. It stops counting at `most`.
+pub fn events_in(view: &State, span: Span, most: u64) -> u64 {
+    let mut events = 0;
+    for segment in view.log.segments_in(span) {
+        let share = locator::overlap(span, segment.span()).len();
+        events +=
+            (u128::from(segment.summary.stored_events) * u128::from(share) / u128::from(segment.span().len())) as u64;
+        if events >= most {
+            break;
+        }
+    }
+    events
+}
+
+/// Some wallets' legs, as they are stored.
+pub struct Legs {
+    family: Family,
+    want: Want,
+    by_wallet: HashMap<Address, Vec<Slice>>,
+    /// It has every token that they name by ID.
+    contracts: Contracts,
+}
+
+/// What one read gave.
+pub struct Part {
+    /// Among all the wallets.
+    pub places: Range<usize>,
+    /// It may end sooner than was asked, if one wallet is very busy.
+    pub span: Span,
+    slices: Vec<(u32, Slice)>,
+    contracts: Contracts,
+}
+
+struct Each<F>(F, bool);
+
+impl<F: FnMut(&Leg)> Visitor for Each<F> {
+    #[inline(always)]
+    fn leg(&mut self, leg: &Leg) {
+        self.0(leg);
+    }
+
+    fn total(&mut self, _: &Total) {
+        self.1 = true;
+    }
+}
+
+impl Legs {
+    pub fn new(family: Family, span: Span) -> Self {
+        let want = Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None };
+        Self { family, want, by_wallet: HashMap::default(), contracts: Contracts::default() }
+    }
+
+    pub fn span(&self) -> Span {
+        self.want.span
+    }
+
+    /// The kind of the family's counts.
+    pub fn counted(&self) -> Kind {
+        if self.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded }
+    }
+
+    /// Reads wallets from the index. No wallet gives many more than `most_legs`.
+    pub fn read<'a>(
+        &self,
+        (accounts, view): (&'a accounts::Reader, &'a View),
+        wallets: &'a [Address],
+        most_legs: u64,
+    ) -> BoxStream<'a, Result<Part, HoldingsError>> {
+        let (family, want) = (self.family, Want { detail: Detail::Legs { at_least: most_legs }, ..self.want.clone() });
+        let read = move |start: usize| {
+            let (some, want) = (&wallets[start..wallets.len().min(start + WALLETS_PER_READ)], want.clone());
+            let part = async move {
+                let found = accounts.read_in_background(view, family, some, want).await?;
+                let accounts::Found { slices, want, contracts } = found;
+                Ok(Part { places: start..start + some.len(), span: want.span, slices, contracts })
+            };
+            part.boxed()
+        };
+        stream::iter((0..wallets.len()).step_by(WALLETS_PER_READ)).map(read).buffered(READS_AT_ONCE).boxed()
+    }
+
+    /// The part must have the whole span.
+    pub fn add(&mut self, wallets: &[Address], part: Part) {
+        assert!(part.span.covers(self.span()), "a tree has all the legs of its blocks");
+        for (nth, slice) in part.slices {
+            self.by_wallet.entry(wallets[part.places.start + nth as usize]).or_default().push(slice);
+        }
+        if part.contracts.len() > self.contracts.len() {
+            self.contracts = part.contracts;
+        }
+    }
+
+    /// Takes them from the stored events. That costs by the blocks, and hardly at all by the wallets. It also gives
+    /// how many each wallet has.
+    pub async fn scan(
+        mut self,
+        (store, view): (&dyn Store, &View),
+        definitions: Vec<Arc<Definition>>,
+    ) -> Result<(Self, Vec<(Address, u64)>), HoldingsError> {
+        let version = if let Family::Undecoded(version) = self.family { version } else { view.decoders.active };
+        let decoder = &Decoder::of(&view.decoders, version).map_err(|it| HoldingsError::Unavailable(it.to_string()))?;
+        let span = self.span();
+        if !ledger::runs::is_settled(&view.log, span) {
+            return Err(HoldingsError::Unavailable(format!("blocks {span} are not all stored")));
+        }
+        let read = |segment: &Arc<ledger::Segment>| {
+            let segment = segment.clone();
+            let blocks = locator::overlap(span, segment.span());
+            async move { segment::Reader::new(store, view, &segment).transfers(decoder, blocks, None).await }.boxed()
+        };
+        let reads = view.log.segments_in(span).map(read).collect_vec();
+        let transfers: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().boxed().await?;
+        Ok(blocking(move || {
+            let (mut all, mut counts) = (HashMap::<Address, Vec<Leg>>::default(), Vec::new());
+            for transfers in &transfers {
+                each_leg(transfers, self.family, |account, leg| all.entry(*account).or_default().push(*leg));
+            }
+            for stake in definitions.iter().flat_map(|it| &*it.stakes) {
+                if let Some(legs) = all.remove(&stake.wallet) {
+                    self.by_wallet.insert(stake.wallet, vec![Slice::of(&legs)]);
+                    counts.push((stake.wallet, legs.len() as u64));
+                }
+            }
+            (self, counts)
+        })
+        .await)
+    }
+
+    /// Gives each leg that can count for a definition, with the places of its wallet's stakes that have not ended, and whether
+    /// that wallet is among those `apart`.
+    #[inline(always)]
+    pub fn each(
+        &self,
+        definition: &Definition,
+        apart: &[Address],
+        mut take: impl FnMut(&Leg, Range<usize>, bool),
+    ) -> Result<(), Malformed> {
+        let mut end = 0;
+        for stakes in definition.stakes.chunk_by(|a, b| a.wallet == b.wallet) {
+            end += stakes.len();
+            let Some(slices) = self.by_wallet.get(&stakes[0].wallet) else { continue };
+            let is_apart = apart.binary_search(&stakes[0].wallet).is_ok();
+            let mut visitor = Each(
+                |leg: &Leg| {
+                    let left = stakes.len() - stakes.partition_point(|stake| end_of(stake) <= leg.position.block);
+                    if left > 0 {
+                        take(leg, end - left..end, is_apart);
+                    }
+                },
+                false,
+            );
+            let visited = slices.iter().try_for_each(|slice| slice.visit(&self.want, &self.contracts, &mut visitor));
+            if visited.is_err() || visitor.1 {
+                return Err(Malformed);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How much a job has read of each of its wallets.
+pub struct Load {
+    /// The rows that would store a wallet's legs.
+    copies: Vec<usize>,
+    /// For as many wallets as have been read.
+    bytes: Vec<usize>,
+    /// With every copy, and the most that one wallet adds to that.
+    total: usize,
+    largest: usize,
+}
+
+impl Load {
+    /// With the wallets that can have legs in `span` which count, in the order in which they are best read.
+    pub fn new(owners: &[(Arc<Definition>, Arc<Member>)], span: Span) -> (Vec<Address>, Self) {
+        let mut rows = Vec::new();
+        for (definition, member) in owners {
+            let wallets = definition.stakes.iter().filter(|stake| span.start < end_of(stake)).map(|stake| stake.wallet);
+            rows.extend(wallets.map(|it| (shard_of(&it, SHARD_BITS), it, member.apart.binary_search(&it).is_err())));
+        }
+        rows.sort_unstable();
+        let wallets = rows.chunk_by(|a, b| a.1 == b.1).map(|same| (same[0].1, same.iter().filter(|row| row.2).count()));
+        let (wallets, copies) = wallets.unzip();
+        (wallets, Self { copies, bytes: Vec::new(), total: 0, largest: 0 })
+    }
+
+    /// Parts must come in order.
+    pub fn add(&mut self, part: &Part, times: u64) {
+        self.bytes.resize(part.places.end, 0);
+        for (nth, slice) in &part.slices {
+            self.bytes[part.places.start + *nth as usize] += slice.bytes() * times as usize;
+        }
+        for weight in part.places.clone().map(|nth| self.bytes[nth] * self.copies[nth].max(1)) {
+            (self.total, self.largest) = (self.total + weight, self.largest.max(weight));
+        }
+    }
+
+    /// The bytes of all the wallets, going by those that have been read but the busiest.
+    pub fn foreseen(&self) -> usize {
+        self.total + (self.total - self.largest) * (self.copies.len() - self.bytes.len()) / self.bytes.len()
+    }
+
+    pub fn is_mostly_apart(&self) -> bool {
+        let apart = self.bytes.iter().zip(&self.copies).filter(|&(_, &copies)| copies == 0);
+        apart.map(|(bytes, _)| bytes).sum::<usize>() > self.foreseen() / 2
+    }
+
+    /// About how many legs each wallet has that has been read.
+    pub fn legs(&self, wallets: &[Address]) -> Vec<(Address, u64)> {
+        wallets.iter().zip(&self.bytes).map(|(&wallet, bytes)| (wallet, (bytes / LEG_BYTES) as u64)).collect()
+    }
+}

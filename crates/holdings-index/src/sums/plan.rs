@@ -1,0 +1,226 @@
+//! Works out from a view which jobs are due. Pure CPU.
+
+use super::Config;
+use super::legs::events_in;
+use accounts::Family;
+use corvid::{Height, Span};
+use itertools::Itertools;
+use ledger::sums::{Number, Piece, Region};
+use ledger::{FileId, State, Task};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// During a backfill, sums are built whenever the index has gained so many events, and so many for each row of the members.
+const WAVE_EVENTS: u64 = 1 << 28;
+const WAVE_EVENTS_PER_ROW: u64 = 256;
+
+/// A merge of small files makes one at least this many times as large as each.
+const GROWTH: u64 = 3;
+
+/// What a file counts as beside its bytes, so that those with none are merged too.
+const EMPTY_BYTES: u64 = 4096;
+
+/// A member's pieces in larger files are joined when there are so many in a row, of which none has over a quarter of the blocks.
+const LONG_ROW: usize = 8;
+const MOST_INPUTS: usize = 64;
+
+fn is_backfilling(view: &State) -> bool {
+    view.log.fresh_ranges().next().is_some() || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
+}
+
+/// The end of the settled blocks that follow one another from the first. W gets there once the archive has them.
+fn settled_end(view: &State) -> Height {
+    let above = Span::new(view.log.watermark_end(), view.log.frontier.min(view.log.undisputed_end()));
+    let mut end = above.start;
+    for span in view.log.segments_in(above).map(|segment| segment.span()) {
+        if span.start != end || span.end > above.end {
+            break;
+        }
+        end = span.end;
+    }
+    end
+}
+
+/// Each member's pieces in order, with the file of each. Those of jobs that build have none.
+type Rows = BTreeMap<Number, Vec<(Span, Option<FileId>)>>;
+
+pub struct Plan<'a> {
+    view: &'a State,
+    config: &'a Config,
+    family: Family,
+    rows: Rows,
+    /// The files that a job reads, or that cannot be read.
+    taken: BTreeSet<FileId>,
+    pub jobs: Vec<Region>,
+}
+
+impl<'a> Plan<'a> {
+    /// `end` is that of the blocks which the family is kept for.
+    pub fn new(view: &'a State, config: &'a Config, (family, end): (Family, Height)) -> Self {
+        let sums = &view.sums;
+        let mut rows: Rows = sums.members.keys().map(|&number| (number, Vec::new())).collect();
+        let mut taken = BTreeSet::from_iter(sums.files.keys().copied().filter(|&id| view.file_loss(id).is_some()));
+        let mut regions = Vec::from_iter(sums.files.iter().map(|(&id, file)| (&file.region, Some(id))));
+        for job in sums.jobs.values() {
+            let inputs = sums.inputs(job).map(|(id, _)| id).collect_vec();
+            regions.extend(inputs.is_empty().then_some((&**job, None)));
+            taken.extend(inputs);
+        }
+        for (region, file) in regions.into_iter().filter(|(region, _)| region.family == family) {
+            sums.pieces(region).into_iter().for_each(|(it, span)| rows.entry(it).or_default().push((span, file)));
+        }
+        rows.values_mut().for_each(|row| row.sort_by_key(|(span, _)| span.start));
+        let mut plan = Self { view, config, family, rows, taken, jobs: Vec::new() };
+        plan.build(end.min(settled_end(view)));
+        plan.merge_small();
+        plan.reclaim();
+        if !is_backfilling(view) {
+            plan.merge_rows();
+        }
+        plan
+    }
+
+    /// A job for each span that some members lack.
+    fn build(&mut self, end: Height) {
+        let mut lacking = BTreeMap::<_, Vec<Number>>::new();
+        for (&member, row) in &self.rows {
+            let mut start = 0;
+            for had in row.iter().map(|(span, _)| *span).chain([Span::new(end, end)]) {
+                if start < had.start.min(end) {
+                    lacking.entry((start, had.start.min(end))).or_default().push(member);
+                }
+                start = had.end;
+            }
+        }
+        for ((start, end), members) in lacking {
+            let rows = members.iter().map(|it| u64::from(self.view.sums.members[it].rows)).sum();
+            let ready = self.ready(Span::new(start, end), rows);
+            if !ready.is_empty() {
+                self.open(members.into_iter().map(|member| (member, ready)).collect());
+            }
+        }
+    }
+
+    /// The first blocks of `span` that are to be built now. To build them bit by bit would cost a read of each wallet every time.
+    fn ready(&self, span: Span, rows: u64) -> Span {
+        let (view, short) = (self.view, self.config.scanned_events);
+        let indexed_end = view.accounts.of(self.family).uncovered(span).next().map_or(span.end, |hole| hole.start);
+        let (indexed, none) = (Span::new(span.start, indexed_end), Span::new(span.start, span.start));
+        let is_short = |span: Span| span.is_empty() || events_in(view, span, short) < short;
+        let wave = WAVE_EVENTS.max(WAVE_EVENTS_PER_ROW * rows);
+        if is_backfilling(view) && span.end == settled_end(view) {
+            if events_in(view, indexed, wave) >= wave { indexed } else { none }
+        } else if is_short(span) {
+            span
+        } else if is_short(Span::new(indexed_end, span.end)) {
+            indexed
+        } else {
+            none
+        }
+    }
+
+    fn open(&mut self, pieces: Vec<Piece>) {
+        self.jobs.push(self.view.sums.region(self.family, pieces));
+    }
+
+    fn merge(&mut self, files: Vec<FileId>) {
+        let sums = &self.view.sums;
+        self.open(files.iter().flat_map(|id| sums.pieces(&sums.files[id].region)).collect());
+        self.taken.extend(files);
+    }
+
+    fn bytes(&self, file: FileId) -> u64 {
+        self.view.files.get(file).map_or(0, |it| it.bytes)
+    }
+
+    fn free(&self) -> Vec<FileId> {
+        let own = self.view.sums.files.iter().filter(|(_, file)| file.region.family == self.family);
+        own.map(|(&id, _)| id).filter(|id| !self.taken.contains(id)).collect()
+    }
+
+    /// The most of the smallest files that are worth merging, whatever they hold.
+    fn merge_small(&mut self) {
+        let weight = |id: &FileId| self.bytes(*id) + EMPTY_BYTES.min(self.config.job_bytes as u64 / 64);
+        let (mut files, mut total, mut best) = (self.free().into_iter().sorted_by_key(weight).collect_vec(), 0, 0);
+        for (count, file) in (1..).zip(&files) {
+            total += weight(file);
+            if GROWTH * weight(file) <= total && total <= self.config.job_bytes as u64 {
+                best = count;
+            }
+        }
+        files.truncate(best);
+        if !files.is_empty() {
+            self.merge(files);
+        }
+    }
+
+    /// Writes a file anew once under half of it is read.
+    fn reclaim(&mut self) {
+        for id in self.free() {
+            let file = &self.view.sums.files[&id];
+            if self.view.sums.area(&file.region) < file.area / 2 {
+                self.merge(vec![id]);
+            }
+        }
+    }
+
+    /// Such a merge is too large for one job, and is divided by member. So files get fewer members as they get more blocks.
+    fn merge_rows(&mut self) {
+        for row in std::mem::take(&mut self.rows).into_values().dedup() {
+            let is_full =
+                |id| self.view.sums.files[&id].region.is_of_one() && self.bytes(id) >= self.config.job_bytes as u64 / 4;
+            let free = row
+                .into_iter()
+                .filter_map(|(span, file)| Some((span, file.filter(|&id| !is_full(id) && !self.taken.contains(&id))?)));
+            let free = free.collect_vec();
+            let stretches = free.chunk_by(|a, b| a.0.end == b.0.start);
+            let from_each = stretches.flat_map(|all| (0..all.len()).map(move |first| &all[first..]));
+            let longest = |all: &[(Span, FileId)]| {
+                let is_even = |some: &&[(Span, FileId)]| {
+                    some.iter().all(|(span, _)| 4 * span.len() <= some[some.len() - 1].0.end - some[0].0.start)
+                };
+                let some = (LONG_ROW..=all.len().min(MOST_INPUTS)).rev().map(|len| &all[..len]).find(is_even)?;
+                Some(some.iter().map(|(_, file)| *file).unique().collect_vec())
+            };
+            if let Some(files) = from_each.filter_map(longest).next() {
+                self.merge(files);
+            }
+        }
+    }
+}
+
+/// Cuts pieces, which are in order, into parts that weigh about `most`. A member's stay together, unless they weigh more.
+pub fn divide(pieces: &[(Piece, u64)], most: u64) -> Vec<Vec<Piece>> {
+    let (mut parts, mut room) = (Vec::<Vec<Piece>>::new(), None);
+    for own in pieces.chunk_by(|a, b| a.0.0 == b.0.0) {
+        let is_large = own.iter().map(|it| it.1).sum::<u64>() > most;
+        room = room.filter(|_| !is_large);
+        for some in own.chunks(if is_large { 1 } else { own.len() }) {
+            let weight = some.iter().map(|it| it.1).sum();
+            room = room.and_then(|room: u64| room.checked_sub(weight)).or_else(|| {
+                parts.push(Vec::new());
+                most.checked_sub(weight)
+            });
+            parts.last_mut().expect("one was begun").extend(some.iter().map(|it| it.0));
+        }
+        room = room.filter(|_| !is_large);
+    }
+    parts
+}
+
+/// Cuts a span into up to `count`, with about as many events in each.
+pub fn cut(view: &State, span: Span, count: u64) -> Vec<Span> {
+    let (step, mut events, mut borders) = (events_in(view, span, u64::MAX) / count + 1, 0, vec![span.start]);
+    for segment in view.log.segments_in(span) {
+        let own = locator::overlap(span, segment.span());
+        let more = events_in(view, own, u64::MAX);
+        let marks = (events / step + 1..=(events + more) / step).map(|nth| nth * step - events);
+        borders.extend(marks.map(|mark| own.start + mark * own.len() / more));
+        events += more;
+    }
+    borders.push(span.end);
+    borders.dedup();
+    if borders.len() == 2 && span.len() > 1 {
+        borders.insert(1, span.start + span.len() / 2);
+    }
+    borders.array_windows().map(|&[start, end]| Span::new(start, end)).collect()
+}

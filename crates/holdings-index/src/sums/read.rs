@@ -1,0 +1,299 @@
+//! Gives a question what the stored sums have of it. The holders of the files sum their parts.
+
+use super::Sums;
+use super::legs::{LEG_BYTES, events_in};
+use crate::HoldingsError;
+use crate::definition::{Definition, Key, Name};
+use crate::direct::Direct;
+use crate::order::{Detail, Extent, Focus, Kinds};
+use crate::posting::{Kind, Posting};
+use crate::section::{self, Excerpt, Malformed, SectionWriter};
+use accounts::{Family, TokenRange, Want};
+use bytes::Bytes;
+use corvid::{Address, Span};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use ledger::sums::{Member, Number, Piece};
+use ledger::{COPIES, File, State, View};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use store::{Patience, RemoteTask};
+
+/// Pieces that are read at once for one caller.
+const READS_AT_ONCE: usize = 32;
+
+/// The most pieces whose headers are read for one window.
+const WINDOW_PIECES: usize = 8;
+
+/// What the stored sums have of one definition's extent.
+#[derive(Default)]
+pub struct Stored {
+    pub excerpts: Vec<Excerpt>,
+    /// The rest of its span, in order. That is to be summed directly.
+    pub lacking: Vec<Span>,
+}
+
+/// How large a definition is in the stored sums, so that an answer can be cut up.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    /// About those of its trees' top sums together, with items or without.
+    pub bytes: usize,
+}
+
+/// A file, and pieces of it, each with the place of its definition in the question.
+type Item = (File, Vec<(usize, Piece)>);
+
+/// Sections with the places of their definitions, and the blocks that are wanted of them.
+type Sections = Vec<(usize, Span, Bytes)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    items: Vec<Item>,
+    extent: Extent,
+    only: Option<Vec<Address>>,
+}
+
+impl net::Call for Read {
+    const NAME: &'static str = "holdings.sums";
+    type Reply = Result<Sections, HoldingsError>;
+}
+
+struct Reading<'a> {
+    sums: &'a Sums,
+    extent: Extent,
+    only: &'a Option<Vec<Address>>,
+}
+
+impl RemoteTask for Reading<'_> {
+    type Item = Item;
+    type Result = (usize, Span, Bytes);
+    type Error = HoldingsError;
+    type Call = Read;
+
+    /// One member's range of tokens always goes to the same holder, whose caches then serve it.
+    fn file<'a>(&'a self, (file, pieces): &'a Item) -> Option<(&'a File, usize)> {
+        let first = (pieces[0].1.0 as usize + usize::from(self.extent.tokens.first)) % COPIES;
+        file.copy_on(self.sums.remote.here()).is_none().then_some((file, first))
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::LookUp
+    }
+
+    fn call(&self, items: Vec<Item>) -> Read {
+        Read { items, extent: self.extent, only: self.only.clone() }
+    }
+
+    fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Result<Sections, HoldingsError>> {
+        async move { self.sums.read_here(&self.call(items)).await }.boxed()
+    }
+}
+
+/// A member's pieces that reach `span`, in order. Those of lost files are left out.
+fn pieces(view: &State, member: Number, family: Family, span: Span) -> Vec<(Span, &File)> {
+    let mut pieces = Vec::new();
+    for (&id, listed) in view.sums.files.iter().filter(|(_, it)| it.region.family == family) {
+        let file = || view.files.get(id).filter(|file| file.loss(&view.nodes).is_none());
+        pieces
+            .extend(listed.region.spans_of(member).filter(|it| it.overlaps(span)).filter_map(|it| Some((it, file()?))));
+    }
+    pieces.sort_by_key(|(span, _)| span.start);
+    pieces
+}
+
+fn member<'a>(view: &'a State, definition: &Definition) -> Option<(Number, &'a Member)> {
+    let number = view.sums.number_of(definition.key)?;
+    Some((number, &view.sums.members[&number]))
+}
+
+/// The parts of `span` between some, which are in order.
+fn between(span: Span, some: impl Iterator<Item = Span>) -> Vec<Span> {
+    let mut start = span.start;
+    let before = |it: Span| Span::new(std::mem::replace(&mut start, it.end), it.start.min(span.end));
+    some.chain([Span::new(span.end, span.end)]).map(before).filter(|it| it.start < it.end).collect()
+}
+
+/// Whether the certified blocks that a fund's stored sums lack have so many events.
+pub fn lacks(view: &State, key: Key, events: u64) -> bool {
+    let certified = Span::new(0, view.log.watermark_end());
+    let had = view.sums.number_of(key).map(|member| pieces(view, member, Family::Balances, certified));
+    let lacking = between(certified, had.into_iter().flatten().map(|(span, _)| span));
+    lacking.into_iter().map(|span| events_in(view, span, events)).sum::<u64>() >= events
+}
+
+impl Sums {
+    /// For each definition. A wallet or a small fund lacks all of the span, at no cost.
+    pub async fn read(
+        &self,
+        view: &View,
+        definitions: &[Arc<Definition>],
+        extent: Extent,
+        focus: &Focus,
+    ) -> Result<Vec<Stored>, HoldingsError> {
+        let (mut all, mut wanted) = (Vec::with_capacity(definitions.len()), Vec::new());
+        for (nth, definition) in definitions.iter().enumerate() {
+            let mut had = Vec::new();
+            if let Some((number, _)) = member(view, definition) {
+                had = pieces(view, number, extent.family, extent.span);
+                wanted.extend(had.iter().map(|&(span, file)| (file, (nth, (number, span)))));
+            }
+            all.push(Stored { excerpts: Vec::new(), lacking: between(extent.span, had.into_iter().map(|it| it.0)) });
+        }
+        if wanted.is_empty() {
+            return Ok(all);
+        }
+        wanted.sort_by_key(|(file, _)| file.id);
+        let items =
+            wanted.chunk_by(|a, b| a.0.id == b.0.id).map(|it| (it[0].0.clone(), it.iter().map(|it| it.1).collect()));
+        let reading = Reading { sums: self, extent, only: &focus.only };
+        match store::on_holders(&self.remote, view, &reading, items.collect()).try_concat().boxed().await {
+            Ok(sections) => sections
+                .into_iter()
+                .for_each(|(nth, sources, section)| all[nth].excerpts.push(Excerpt { section, sources })),
+            Err(error) => {
+                tracing::debug!(%error, "stored sums could not be read, so their funds are summed directly");
+                return Ok(definitions
+                    .iter()
+                    .map(|_| Stored { lacking: vec![extent.span], ..Stored::default() })
+                    .collect());
+            }
+        }
+        for (definition, stored) in definitions.iter().zip(&mut all) {
+            if let Some((_, member)) = member(view, definition).filter(|(_, it)| !it.apart.is_empty()) {
+                self.add_apart(view, (definition, &member.apart), (extent, focus), stored).boxed().await?;
+            }
+        }
+        Ok(all)
+    }
+
+    /// Adds what each wallet that is apart has by itself in the stored blocks.
+    async fn add_apart(
+        &self,
+        view: &View,
+        (definition, apart): (&Definition, &[Address]),
+        (extent, focus): (Extent, &Focus),
+        stored: &mut Stored,
+    ) -> Result<(), HoldingsError> {
+        let alone = |&wallet: &Address| {
+            Arc::new(Definition {
+                name: Name::Part(Box::new(definition.name.clone())),
+                key: 0,
+                stakes: definition.stakes_on(wallet).copied().collect(),
+            })
+        };
+        let (wallets, spans) =
+            (apart.iter().map(alone).collect_vec(), between(extent.span, stored.lacking.iter().copied()));
+        // Each by itself, since one that is owned throughout can be read from its saved sums.
+        let reads = wallets.chunks(1).cartesian_product(spans);
+        // Whatever the stored sums take back must be there.
+        let focus = &Focus { kinds: Kinds::ALL, ..focus.clone() };
+        let read = async |definitions, span| {
+            let (accounts, extent) = (&*self.accounts, Extent { span, ..extent });
+            Direct { accounts, view, definitions, extent, focus, is_background: false }.excerpts().await
+        };
+        let reads = reads.map(|(one, span)| read(one, span).boxed());
+        let mut excerpts = try_join_all(reads.collect_vec()).await?.concat().concat();
+        excerpts.append(&mut stored.excerpts);
+        let combine = move |excerpts: &[Excerpt]| cancelled(&extent.detail.combine(excerpts, extent.span)?, extent);
+        let section = section::combine_each(vec![excerpts], extent.tokens, combine).await?.remove(0);
+        stored.excerpts.push(Excerpt { section, sources: extent.span });
+        Ok(())
+    }
+
+    /// From any copy.
+    async fn read_here(&self, Read { items, extent, only }: &Read) -> Result<Sections, HoldingsError> {
+        let read = async |file: &File, &(nth, piece): &(usize, Piece)| {
+            let excerpts = self.files.excerpts(file, piece, *extent, only.clone()).await?.into_iter();
+            Ok(excerpts.filter(|it| !it.section.is_empty()).map(|it| (nth, it.sources, it.section)).collect_vec())
+        };
+        let reads = items.iter().flat_map(|(file, pieces)| pieces.iter().map(move |piece| (file, piece)));
+        let reads = reads.map(|(file, piece)| read(file, piece).boxed()).collect_vec();
+        stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
+    }
+
+    /// One section for each definition, so that the reply is no larger than it must be.
+    pub(super) async fn serve(&self, read: Read) -> Result<Sections, HoldingsError> {
+        let (sections, Read { items, extent, .. }) = (self.read_here(&read).await?, read);
+        let is_summed =
+            |(_, span, _): &(usize, Span, Bytes)| items.iter().flat_map(|it| &it.1).any(|(_, it)| it.1 == *span);
+        if sections.len() <= 2 && sections.iter().all(is_summed) {
+            return Ok(sections);
+        }
+        let excerpts = sections.into_iter().map(|(nth, sources, section)| (nth, Excerpt { section, sources }));
+        let (places, excerpts): (Vec<usize>, _) = excerpts.into_group_map().into_iter().unzip();
+        let combine = move |excerpts: &[Excerpt]| extent.detail.combine(excerpts, extent.span);
+        let sections = section::combine_each(excerpts, extent.tokens, combine).await?;
+        Ok(places.into_iter().zip(sections).map(|(nth, section)| (nth, extent.span, section)).collect())
+    }
+
+    /// The first blocks of `span` in which the definition has a few thousand postings, if the stored sums have its start.
+    pub async fn window(
+        &self,
+        view: &View,
+        definition: &Definition,
+        span: Span,
+    ) -> Result<Option<Span>, HoldingsError> {
+        let Some((number, member)) = member(view, definition) else { return Ok(None) };
+        let (mut end, mut room) = (span.start, self.config.leaf_legs * LEG_BYTES / 2);
+        'pieces: for (piece, file) in pieces(view, number, Family::Balances, span).into_iter().take(WINDOW_PIECES) {
+            let (true, Ok(header)) = (piece.start <= end, self.files.header(file, (number, piece)).await) else {
+                break;
+            };
+            for (_, header) in header.iter() {
+                for (leaf, sources) in header.shape.cover(span, Detail::Legs) {
+                    (end, room) = (sources.end, room.saturating_sub(header.bytes_of(leaf, true)));
+                    if room == 0 {
+                        break 'pieces;
+                    }
+                }
+            }
+            end = piece.end.min(span.end);
+        }
+        let span = Span::new(span.start, end);
+        if span.is_empty() || member.apart.is_empty() {
+            return Ok((!span.is_empty()).then_some(span));
+        }
+        let detail = accounts::Detail::Legs { at_least: self.config.leaf_legs as u64 };
+        let want = Want { span, detail, tokens: TokenRange::ALL, only: None };
+        Ok(Some(self.accounts.read(view, Family::Balances, &member.apart, want).await?.want.span))
+    }
+
+    /// `None` if it has no stored sums.
+    pub async fn size(&self, view: &View, definition: &Definition, has_items: bool) -> Option<Size> {
+        let (number, _) = member(view, definition)?;
+        let pieces = pieces(view, number, Family::Balances, Span::new(0, u64::MAX));
+        // A giant was cut into pieces of like size, each in a file of its own. Otherwise the longest has the most.
+        let is_own = |file: &File| view.sums.files[&file.id].region.is_of_one();
+        let own: u64 = pieces.iter().filter(|(_, file)| is_own(file)).map(|(_, file)| file.bytes).sum();
+        let &(span, file) = pieces.iter().max_by_key(|(span, file)| (span.len(), file.id))?;
+        let header = self.files.header(file, (number, span)).await.ok()?;
+        let top = header.map_or(0, |(_, it)| it.bytes_of(0, has_items)) as u64;
+        let blocks: u64 = pieces.iter().filter(|(_, file)| !is_own(file)).map(|(span, _)| span.len()).sum();
+        Some(Size {
+            bytes: (top * blocks / span.len() + if is_own(file) { top * own / file.bytes } else { 0 }) as usize,
+        })
+    }
+}
+
+/// A section without what was stored to take back postings of wallets that are apart, and without those postings.
+fn cancelled(section: &Bytes, extent: Extent) -> Result<Bytes, Malformed> {
+    let mut writer = SectionWriter::new(extent.span.start);
+    section::merge_with_items(&[Excerpt { section: section.clone(), sources: extent.span }], |token, own, items| {
+        cancel(own, extent.detail, |&it| ((), it));
+        cancel(items, extent.detail, |&it| it);
+        writer.push(&token, own, items);
+    })?;
+    Ok(writer.finish())
+}
+
+fn cancel<T: Copy, K: Ord>(all: &mut Vec<T>, detail: Detail, parts: impl Fn(&T) -> (K, Posting)) {
+    if detail != Detail::Legs {
+        return all.retain(|it| parts(it).1.count != 0 || !parts(it).1.amount.is_zero());
+    }
+    let is_taken_back = |it: &T| parts(it).1.count < 0 && !matches!(parts(it).1.kind, Kind::Joined | Kind::Left);
+    let opposite = |(asset, it): (K, Posting)| (asset, Posting { amount: -it.amount, count: -it.count, ..it });
+    let mut gone = std::collections::BTreeMap::<_, usize>::new();
+    all.extract_if(.., |it| is_taken_back(it)).for_each(|it| *gone.entry(opposite(parts(&it))).or_default() += 1);
+    all.retain(|it| gone.get_mut(&parts(it)).filter(|left| **left > 0).map(|left| *left -= 1).is_none());
+}
