@@ -143,7 +143,8 @@ impl From<LedgerError> for ApiError {
                 | Refusal::StaleIncarnation(_)
                 | Refusal::TooFewCopies { .. }
                 | Refusal::InOneZone(_)
-                | Refusal::NotArchived(_),
+                | Refusal::NotArchived(_)
+                | Refusal::Unbalanced(_),
             ) => Self::unavailable(error),
         }
     }
