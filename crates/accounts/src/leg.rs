@@ -4,6 +4,7 @@ use crate::{Amount, Family};
 use corvid::{Address, Position, U256, token::Form};
 use itertools::Itertools;
 use segment::Transfers;
+use std::hash::Hash;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
@@ -41,13 +42,14 @@ pub struct Total {
 }
 
 /// Gives each leg of one family with its account, in no order. This defines the index: audits compare runs with it.
+#[inline]
 pub fn each_leg(transfers: &Transfers, family: Family, mut take: impl FnMut(&Address, &Leg)) {
     let named =
         |position, token, form| Leg { position, token, item: None, form, role: Role::Named, amount: U256::ZERO };
     if let Family::Undecoded(_) = family {
         for event in &transfers.undecoded {
             let leg = named(event.position, Address::ZERO, Form::Other);
-            event.parties.iter().flatten().unique().for_each(|party| take(party, &leg));
+            each_distinct(&event.parties, |party| party.iter().for_each(|party| take(party, &leg)));
         }
         return;
     }
@@ -58,7 +60,7 @@ pub fn each_leg(transfers: &Transfers, family: Family, mut take: impl FnMut(&Add
     }
     for event in &transfers.irregular {
         let leg = named(event.position, event.contract, event.form);
-        transfers.names[event.names.clone()].iter().unique().for_each(|name| take(name, &leg));
+        each_distinct(&transfers.names[event.names.clone()], |name| take(name, &leg));
         let Some((sender, recipient, amount)) = &event.movement else { continue };
         if event.form != Form::MultiToken {
             both_sides([sender, recipient], Leg { amount: *amount, ..leg }, &mut take);
@@ -69,6 +71,20 @@ pub fn each_leg(transfers: &Transfers, family: Family, mut take: impl FnMut(&Add
     }
 }
 
+/// Gives each value once. There are seldom more than three.
+#[inline(always)]
+pub(crate) fn each_distinct<T: Eq + Hash>(values: &[T], mut take: impl FnMut(&T)) {
+    if values.len() > 16 {
+        return values.iter().unique().for_each(take);
+    }
+    for (nth, value) in values.iter().enumerate() {
+        if !values[..nth].contains(value) {
+            take(value);
+        }
+    }
+}
+
+#[inline(always)]
 fn both_sides([sender, recipient]: [&Address; 2], leg: Leg, take: &mut impl FnMut(&Address, &Leg)) {
     if sender == recipient {
         return take(sender, &Leg { role: Role::ToSelf, ..leg });

@@ -79,6 +79,7 @@ impl Chain {
             Self { accounts, tokens, contracts: dictionary(listed.len()), segments: Vec::new(), span: Span::default() };
         let (segments, in_block, mut block) = (1 + dice.below(6), dice.pick(&[1, 5, 300, 20_000]), start);
         let largest_index = dice.pick(&[1, 1, 1, 300, 200_000]);
+        let steps = [1, 1, 2, 9, 300, 1, 1, 1, dice.pick(&[1, 70_000, 1 << 23, 1 << 25])];
         for _ in 0..segments {
             let (first, mut pages) = (block, Vec::new());
             for _ in 0..dice.below(3) + 1 {
@@ -88,7 +89,7 @@ impl Chain {
                     chain.add_event(dice, position, &mut page);
                     let step = 1 + dice.below(largest_index) as u32;
                     position = match (dice.below(in_block), dice.below(3)) {
-                        (0, _) => next_block(position.block + dice.skewed(&[1, 1, 2, 9, 300])),
+                        (0, _) => next_block(position.block + dice.skewed(&steps)),
                         (_, 0) => Position { tx_index: position.tx_index.saturating_add(step), ..position },
                         _ => Position { event_index: position.event_index.saturating_add(step), ..position },
                     };

@@ -3,10 +3,15 @@
 mod chain;
 
 use super::*;
+use crate::ReadError;
+use crate::emitters::Fact;
 use crate::{Amount, Detail, Family, Leg, Role, TokenRange, Total, Visitor, Want, each_leg};
+use bytes::Bytes;
 use chain::{Chain, Dice};
+use corvid::Address;
 use corvid::{Position, Span, U256, token::Form};
 use futures::executor::block_on;
+use ledger::runs::Shape;
 use ledger::{Contracts, DecoderVersion, File, FileId};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
@@ -153,12 +158,14 @@ fn fingerprint_of(legs: &[(Address, Leg)]) -> Fingerprint {
     sum
 }
 
+type Subject = (Address, Option<U256>, Form, Role);
+
 /// What is visited, in a form that does not depend on what was summed beforehand.
 #[derive(Debug, PartialEq)]
 struct Answer {
     detail: Detail,
     legs: Vec<Leg>,
-    sums: BTreeMap<(Address, Option<U256>, Form, Role), (Amount, i64)>,
+    sums: BTreeMap<Subject, (Amount, i64)>,
 }
 
 impl Answer {
@@ -212,7 +219,8 @@ fn compare(slices: &[&Slice], legs: &[Leg], want: &Want, contracts: &Contracts) 
             && want.only.as_ref().is_none_or(|only| only.contains(&leg.token))
     };
     legs.iter().filter(is_wanted).for_each(|leg| expected.leg(leg));
-    if let Detail::Legs { at_least } = want.detail {
+    // Where only some legs are wanted, their number is an estimate.
+    if let (Detail::Legs { at_least }, TokenRange::ALL, None) = (want.detail, want.tokens, &want.only) {
         assert!(want.span == asked || found.legs.len() as u64 >= at_least, "{want:?}");
     }
     assert!(found.finish() == expected.finish(), "{want:?}");

@@ -1,0 +1,433 @@
+//! An *entry* has up to three legs of one account in one event. A *list* has entries in order of their blocks.
+//!
+//! An entry's *body* does not depend on its neighbours, so it is encoded once and then copied. Its head gives every length,
+//! and each field is read or written as a whole word, so that few branches depend on the data.
+
+use super::key::array;
+use super::kind::{Kind, LAYOUTS, Layout, UNUSUAL};
+use super::{Malformed, require};
+use crate::Leg;
+use corvid::{Address, Height, Position, U256};
+use ledger::Contracts;
+
+/// The bytes from an entry's start that may be touched. So a list is followed by as many of any kind.
+pub const WINDOW: usize = 160;
+pub type Window = [u8; WINDOW];
+
+/// The blocks that can be stored. The emitters' facts have the same limit.
+pub const BLOCK_BITS: u32 = 40;
+
+/// The bits of a head, after the code of its layout.
+const GAP_SHIFT: u32 = 8;
+const TOKEN_SHIFT: u32 = 10;
+const WIDE_SHIFT: u32 = 12;
+const TX_SHIFT: u32 = 13;
+const EVENT_SHIFT: u32 = 21;
+const HIGH_TX_SHIFT: u32 = 30;
+
+/// The bytes of a head whose layout or position is unusual.
+const LONG_HEAD: usize = 13;
+
+/// A gap of this many blocks takes six bytes.
+const LONG_GAP: u64 = 1 << 23;
+
+/// How a token is spelt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Token {
+    Listed(u32),
+    Unlisted(Address),
+}
+
+impl Token {
+    /// `id` is as [`Contracts::ids_of`] gives it.
+    #[inline(always)]
+    pub fn new(address: &Address, id: u32) -> Self {
+        if id == Contracts::UNLISTED { Self::Unlisted(*address) } else { Self::Listed(id) }
+    }
+
+    #[inline(always)]
+    pub fn address(self, contracts: &Contracts) -> Result<Address, Malformed> {
+        match self {
+            Self::Listed(id) => contracts.get(id).copied().ok_or(Malformed),
+            Self::Unlisted(address) => Ok(address),
+        }
+    }
+
+    /// Gives the code of its length.
+    #[inline(always)]
+    pub fn put(self, out: &mut [u8]) -> u8 {
+        match self {
+            Self::Listed(id) => {
+                out[..4].copy_from_slice(&id.to_le_bytes());
+                u8::from(id >> 8 != 0) + u8::from(id >> 16 != 0)
+            }
+            Self::Unlisted(address) => {
+                out[..20].copy_from_slice(address.as_slice());
+                3
+            }
+        }
+    }
+
+    /// There must be 20 bytes.
+    #[inline(always)]
+    pub fn read(code: u8, bytes: &[u8]) -> Self {
+        match code & 3 {
+            3 => Self::Unlisted(Address::new(array(bytes))),
+            code => Self::Listed(u32::from_le_bytes(array(bytes)) & u32::MAX >> (24 - 8 * code)),
+        }
+    }
+
+    #[inline(always)]
+    pub fn len(code: u8) -> usize {
+        usize::from([1u8, 2, 3, 20][usize::from(code & 3)])
+    }
+}
+
+/// What an entry's body is made from.
+#[derive(Clone, Copy)]
+pub struct Body<'a> {
+    pub kind: Kind,
+    pub position: Position,
+    pub token: Token,
+    pub id: &'a U256,
+    pub amount: &'a U256,
+}
+
+impl Body<'_> {
+    /// Gives its length.
+    #[inline(always)]
+    pub fn put(&self, out: &mut Window) -> usize {
+        let Position { tx_index: tx, event_index: event, .. } = self.position;
+        let layout = Layout { kind: self.kind, id: byte_len(self.id), amount: byte_len(self.amount) };
+        let code = layout.code();
+        let mut at = if code != UNUSUAL && tx >> 10 | event >> 9 == 0 {
+            let is_wide = u32::from(tx >> 8 | event >> 3 != 0);
+            let place = (tx & 0xff) << TX_SHIFT | event << EVENT_SHIFT | tx >> 8 << HIGH_TX_SHIFT;
+            out[..4].copy_from_slice(&(u32::from(code) | is_wide << WIDE_SHIFT | place).to_le_bytes());
+            3 + is_wide as usize
+        } else {
+            std::hint::cold_path();
+            out[..5].copy_from_slice(&[UNUSUAL, 0, layout.kind.0, layout.id, layout.amount]);
+            out[5..9].copy_from_slice(&tx.to_le_bytes());
+            out[9..LONG_HEAD].copy_from_slice(&event.to_le_bytes());
+            LONG_HEAD
+        };
+        if self.kind == Kind::UNDECODED {
+            return at;
+        }
+        let spelling = self.token.put(&mut out[at..]);
+        out[1] |= spelling << (TOKEN_SHIFT - 8);
+        at += Token::len(spelling);
+        for (number, len) in [(self.id, layout.id), (self.amount, layout.amount)] {
+            if len > 0 {
+                out[at & 127..][..32].copy_from_slice(number.as_le_slice());
+            }
+            at += usize::from(len);
+        }
+        at
+    }
+}
+
+#[inline(always)]
+fn byte_len(number: &U256) -> u8 {
+    let [a, b, c, d] = *number.as_limbs();
+    if c | d != 0 {
+        return number.byte_len() as u8;
+    }
+    16 - ((u128::from(b) << 64 | u128::from(a)).leading_zeros() / 8) as u8
+}
+
+/// Where the fields of a body are.
+#[derive(Clone, Copy)]
+pub struct Fields<'a> {
+    window: &'a Window,
+    head: u32,
+    layout: Layout,
+    token_at: usize,
+    id_at: usize,
+}
+
+impl<'a> Fields<'a> {
+    #[inline(always)]
+    pub fn new(window: &'a Window) -> Result<Self, Malformed> {
+        let head = u32::from_le_bytes(array(window));
+        let (layout, token_at) = if head as u8 != UNUSUAL {
+            (LAYOUTS[usize::from(head as u8)], 3 + (head >> WIDE_SHIFT & 1) as usize)
+        } else {
+            std::hint::cold_path();
+            require(window[3].max(window[4]) <= 32)?;
+            (Layout { kind: Kind::checked(window[2])?, id: window[3], amount: window[4] }, LONG_HEAD)
+        };
+        let token = if layout.kind == Kind::UNDECODED { 0 } else { Token::len((head >> TOKEN_SHIFT) as u8) };
+        Ok(Self { window, head, layout, token_at, id_at: token_at + token })
+    }
+
+    #[inline(always)]
+    fn len(&self) -> usize {
+        self.id_at.wrapping_add(self.layout.id.into()).wrapping_add(self.layout.amount.into())
+    }
+
+    #[inline(always)]
+    pub fn kind(&self) -> Kind {
+        self.layout.kind
+    }
+
+    #[inline(always)]
+    pub fn token(&self) -> Token {
+        if self.kind() == Kind::UNDECODED {
+            return Token::Unlisted(Address::ZERO);
+        }
+        Token::read((self.head >> TOKEN_SHIFT) as u8, &self.window[self.token_at & 127..])
+    }
+
+    #[inline(always)]
+    pub fn id(&self) -> U256 {
+        self.number(self.id_at, self.layout.id)
+    }
+
+    #[inline(always)]
+    pub fn amount(&self) -> U256 {
+        self.number(self.id_at.wrapping_add(self.layout.id.into()), self.layout.amount)
+    }
+
+    #[inline(always)]
+    fn number(&self, at: usize, len: u8) -> U256 {
+        static MASKS: [[u64; 4]; 64] = {
+            let (mut masks, mut len) = ([[0; 4]; 64], 1);
+            while len <= 32 {
+                masks[len] = masks[len - 1];
+                masks[len][(len - 1) / 8] |= 0xff << ((len - 1) % 8 * 8);
+                len += 1;
+            }
+            masks
+        };
+        let (bytes, mask) = (&self.window[at & 127..], &MASKS[usize::from(len & 63)]);
+        let limb = |nth: usize| u64::from_le_bytes(array(&bytes[8 * nth..])) & mask[nth];
+        U256::from_limbs([limb(0), limb(1), limb(2), limb(3)])
+    }
+
+    #[inline(always)]
+    fn position(&self, block: Height) -> Position {
+        if self.token_at == LONG_HEAD {
+            std::hint::cold_path();
+            let [tx_index, event_index] = [5, 9].map(|at| u32::from_le_bytes(array(&self.window[at..])));
+            return Position { block, tx_index, event_index };
+        }
+        let head = self.head & if self.token_at == 3 { 0xff_ffff } else { u32::MAX };
+        let tx_index = head >> TX_SHIFT & 0xff | head >> HIGH_TX_SHIFT << 8;
+        Position { block, tx_index, event_index: head >> EVENT_SHIFT & 0x1ff }
+    }
+
+    /// Gives its legs. `token` is the address of its own.
+    #[inline(always)]
+    pub fn expand(&self, block: Height, token: Address, mut take: impl FnMut(&Leg)) {
+        let (position, form) = (self.position(block), self.kind().form());
+        self.kind().expand(
+            #[inline(always)]
+            || self.id(),
+            self.amount(),
+            #[inline(always)]
+            |item, role, amount| take(&Leg { position, token, item, form, role, amount }),
+        );
+    }
+}
+
+/// A body somewhere in memory, with its block.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    /// The block, above the body's length in a byte.
+    stamp: u64,
+    window: &'a Window,
+}
+
+impl<'a> Entry<'a> {
+    #[inline(always)]
+    pub fn new(block: Height, len: usize, window: &'a Window) -> Self {
+        Self { stamp: block << 8 | len as u64, window }
+    }
+
+    #[inline(always)]
+    pub fn block(self) -> Height {
+        self.stamp >> 8
+    }
+
+    /// Of its body.
+    #[inline(always)]
+    pub fn len(self) -> usize {
+        (self.stamp & 127) as usize
+    }
+
+    #[inline(always)]
+    pub fn fields(self) -> Result<Fields<'a>, Malformed> {
+        Fields::new(self.window)
+    }
+
+    /// What [`Entry::put`] would give.
+    #[inline(always)]
+    pub fn len_after(self, before: Height) -> usize {
+        let gap = self.block().wrapping_sub(before);
+        self.len() + if gap < LONG_GAP { usize::from(gap_code(gap)) } else { 6 }
+    }
+
+    /// Writes it after an entry of the block `before`, which is no later, and gives its length.
+    #[inline(always)]
+    pub fn put(self, before: Height, out: &mut Window) -> usize {
+        let (len, gap) = (self.len(), self.block().wrapping_sub(before));
+        out[..32].copy_from_slice(&self.window[..32]);
+        if len > 32 {
+            out[32..128].copy_from_slice(&self.window[32..128]);
+        }
+        let code = gap_code(gap);
+        out[1] = self.window[1] & !3 | code;
+        let (gap, gap_len) = match gap < LONG_GAP {
+            true => (gap, usize::from(code)),
+            false => ((gap % LONG_GAP) | LONG_GAP | (gap / LONG_GAP) << 24, 6),
+        };
+        out[len..len + 8].copy_from_slice(&gap.to_le_bytes());
+        len + gap_len
+    }
+}
+
+#[inline(always)]
+fn gap_code(gap: u64) -> u8 {
+    u8::from(gap != 0) + u8::from(gap >> 8 != 0) + u8::from(gap >> 16 != 0)
+}
+
+/// A list, or what is left of it.
+#[derive(Clone, Copy)]
+pub struct List<'a> {
+    /// It ends a [`WINDOW`] after the list.
+    bytes: &'a [u8],
+    /// That of the entry before, or any earlier one if there is none.
+    pub block: Height,
+}
+
+impl<'a> List<'a> {
+    /// The first `len` of `bytes`.
+    #[inline(always)]
+    pub fn new(bytes: &'a [u8], len: u64, block: Height) -> Result<Self, Malformed> {
+        Ok(Self { bytes: bytes.get(..(len as usize).wrapping_add(WINDOW)).ok_or(Malformed)?, block })
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self) -> &'a [u8] {
+        &self.bytes[..self.bytes.len() - WINDOW]
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<Option<(Entry<'a>, Fields<'a>)>, Malformed> {
+        if self.bytes.len() <= WINDOW {
+            return require(self.bytes.len() == WINDOW).map(|()| None);
+        }
+        let (entry, fields, len) = read(self.bytes.first_chunk().ok_or(Malformed)?, self.block)?;
+        (self.bytes, self.block) =
+            (self.bytes.get(len..).filter(|rest| rest.len() >= WINDOW).ok_or(Malformed)?, entry.block());
+        Ok(Some((entry, fields)))
+    }
+
+    #[inline(always)]
+    pub fn each(
+        mut self,
+        mut take: impl FnMut(Entry<'a>, Fields<'a>) -> Result<(), Malformed>,
+    ) -> Result<Height, Malformed> {
+        while let Some((entry, fields)) = self.next()? {
+            take(entry, fields)?;
+        }
+        Ok(self.block)
+    }
+}
+
+/// The entry that a window starts with, and its length.
+#[inline(always)]
+fn read(window: &Window, before: Height) -> Result<(Entry<'_>, Fields<'_>, usize), Malformed> {
+    let fields = Fields::new(window)?;
+    let (len, mut gap_len) = (fields.len() & 127, (fields.head >> GAP_SHIFT & 3) as usize);
+    let word = u64::from_le_bytes(array(&window[len..]));
+    let mut gap = word & !(u64::MAX << (8 * gap_len));
+    if gap >= LONG_GAP {
+        std::hint::cold_path();
+        (gap, gap_len) = (gap % LONG_GAP + (word >> 24 & 0xff_ffff) * LONG_GAP, 6);
+    }
+    let block = before.wrapping_add(gap);
+    require(block >> BLOCK_BITS == 0)?;
+    Ok((Entry::new(block, len, window), fields, len + gap_len))
+}
+
+/// Goes through a list that nothing follows.
+#[inline(always)]
+pub fn each_of_bare(
+    bytes: &[u8],
+    mut block: Height,
+    mut take: impl FnMut(Height, Fields<'_>) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    let mut last = [0; 2 * WINDOW];
+    let (mut bytes, mut len, mut spare) = (bytes, bytes.len(), Some(&mut last));
+    while len > 0 {
+        if bytes.len() < WINDOW {
+            let last = spare.take().ok_or(Malformed)?;
+            last[..len].copy_from_slice(bytes);
+            bytes = last;
+        }
+        let (entry, fields, used) = read(bytes.first_chunk().ok_or(Malformed)?, block)?;
+        (bytes, len, block) = (&bytes[used..], len.checked_sub(used).ok_or(Malformed)?, entry.block());
+        take(block, fields)?;
+    }
+    Ok(())
+}
+
+/// Bytes that are written a window at a time.
+#[derive(Default)]
+pub struct Buffer {
+    /// What lies beyond `len` is of no meaning.
+    bytes: Vec<u8>,
+    len: usize,
+}
+
+impl Buffer {
+    /// How far ahead of what is written the bytes are cleared. So they are still in the cache when their turn comes.
+    const STEP: usize = 8 << 10;
+
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes + WINDOW), len: 0 }
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// `write` gives the number of bytes that count.
+    #[inline(always)]
+    pub fn put(&mut self, write: impl FnOnce(&mut Window) -> usize) {
+        if self.bytes.len() < self.len.wrapping_add(WINDOW) {
+            self.grow();
+        }
+        self.len = self.len.wrapping_add(write(self.bytes[self.len..].first_chunk_mut().expect("it has grown")));
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.bytes.reserve(self.len + WINDOW - self.bytes.len());
+        self.bytes.resize(self.bytes.capacity().min(self.len + Self::STEP), 0);
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.insert(self.len, bytes);
+    }
+
+    #[inline]
+    pub fn insert(&mut self, at: usize, bytes: &[u8]) {
+        let len = self.len + bytes.len();
+        if self.bytes.len() < len {
+            self.bytes.resize(len, 0);
+        }
+        self.bytes.copy_within(at..self.len, at + bytes.len());
+        self.bytes[at..at + bytes.len()].copy_from_slice(bytes);
+        self.len = len;
+    }
+
+    pub fn into_vec(mut self) -> Vec<u8> {
+        self.bytes.truncate(self.len);
+        self.bytes
+    }
+}

@@ -1,0 +1,269 @@
+//! Reads parts of shards through the store.
+
+use super::entry::WINDOW;
+use super::key::Key;
+use super::lanes::{TABLE_BYTES, Table};
+use super::merge::Part;
+use super::shard::{self, Account, Accounts, BUSY_HEAD, Footer, POINTER_BYTES, Place, Pointer};
+use super::slice::Piece;
+use super::{Malformed, Slice, require, select};
+use crate::emitters::Fact;
+use crate::{ReadError, Want};
+use bytes::Bytes;
+use corvid::{Address, B256, Height};
+use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledger::runs::Shape;
+use ledger::{Contracts, File};
+use std::ops::Range;
+use std::sync::Arc;
+use store::{Cache, LEAF_BYTES, Store};
+
+/// Ranges that are closer than this are read as one.
+const NEAR_BYTES: u64 = 2 * LEAF_BYTES as u64;
+
+/// The size to which a read may grow by taking in further pages.
+const READ_BYTES: u64 = 1 << 20;
+
+/// Reads that one step has under way.
+const READS_AT_ONCE: usize = 16;
+
+/// The end of a file that is read first. It has the footer, and the root of a shard of the usual size.
+const TAIL_BYTES: u64 = LEAF_BYTES as u64;
+
+/// Reads shards from any copy, and remembers their directories.
+pub struct Files {
+    store: Arc<dyn Store>,
+    /// Parts of directories, and busy accounts' tables and marks, by their file's hash and their place in it.
+    kept: Cache<(B256, Range<u64>), Bytes>,
+}
+
+/// An account that is sought, with its place in the question.
+type Sought = (Key, u32);
+
+/// A page that may have some accounts.
+struct Page<'a> {
+    bytes: Range<u64>,
+    is_busy: bool,
+    sought: &'a [Sought],
+}
+
+impl Files {
+    pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
+        Self { store, kept: store::cache(cache_bytes, |_, bytes| bytes.len()) }
+    }
+
+    /// What one shard has of each account that has anything there, by its place in `accounts`. They may come in any order.
+    ///
+    /// It costs about one read for each account, or one pass over the shard if that is less.
+    pub async fn slices(&self, file: &File, accounts: &[Address], want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+        let shard = self.open(file).await?;
+        if !shard.footer.span.overlaps(want.span) {
+            return Ok(Vec::new());
+        }
+        let mut sought = Vec::from_iter(accounts.iter().map(Key::of).zip(0..));
+        sought.sort_unstable();
+        let (busy, pages): (Vec<_>, Vec<_>) = shard.pages(&sought).await?.into_iter().partition(|page| page.is_busy);
+        let (mut reads, mut rest) = (Vec::new(), &pages[..]);
+        while let Some(first) = rest.first() {
+            let is_near = |[last, next]: &&[Page<'_>; 2]| {
+                (last.bytes.end..=(last.bytes.end + NEAR_BYTES).min(first.bytes.start + READ_BYTES))
+                    .contains(&next.bytes.start)
+            };
+            let near = rest.split_off(..1 + rest.array_windows().take_while(is_near).count());
+            reads.push(shard.lists(near.expect("that many are left"), want).boxed());
+        }
+        reads.extend(busy.iter().map(|page| shard.lanes(page, want).boxed()));
+        stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
+    }
+
+    /// A shard's part of the run's facts.
+    pub async fn facts(&self, file: &File, _: &Contracts) -> Result<Vec<Fact>, ReadError> {
+        self.open(file).await?.facts().await
+    }
+
+    /// The bytes of an input's shard that go into shard `nth` of a merge of this shape.
+    pub async fn part(&self, file: &File, shape: Shape, nth: u32) -> Result<Bytes, ReadError> {
+        let (shard, place) = (self.open(file).await?, Place { bits: shape.shard_bits, nth });
+        let start = shard.border(Key::first_with(nth, place.bits)).await?.start;
+        let end = match nth + 1 < shape.shards() {
+            true => shard.border(Key::first_with(nth + 1, place.bits)).await?.end,
+            false => shard.footer.page_bytes,
+        };
+        require(start <= end)?;
+        let (facts, pages) = (shard.facts().await?, shard.read(start..end + WINDOW as u64).await?);
+        Ok(Part { first_block: shard.footer.span.start, facts: place.own_facts(&facts).to_vec(), pages: &pages }
+            .to_bytes())
+    }
+
+    async fn open<'a>(&'a self, file: &'a File) -> Result<Shard<'a>, ReadError> {
+        let tail = self.kept(file, file.bytes.saturating_sub(TAIL_BYTES)..file.bytes).await?;
+        Ok(Shard { files: self, file, footer: Footer::read(&tail, file.bytes)?, tail })
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, ReadError> {
+        self.store.read(file, range).await.map_err(|error| ReadError::Unavailable(error.to_string()))
+    }
+
+    async fn kept(&self, file: &File, range: Range<u64>) -> Result<Bytes, ReadError> {
+        // A copy does not keep the rest of the store's buffer alive.
+        let read = async { Ok(Bytes::copy_from_slice(&self.read(file, range.clone()).await?)) };
+        self.kept.get_or_insert_async(&(file.hash, range.clone()), read).await
+    }
+}
+
+struct Shard<'a> {
+    files: &'a Files,
+    file: &'a File,
+    footer: Footer,
+    tail: Bytes,
+}
+
+impl Shard<'_> {
+    fn in_tail(&self, range: &Range<u64>) -> Option<Bytes> {
+        within(&self.tail, self.file.bytes - self.tail.len() as u64, range)
+    }
+
+    async fn read(&self, range: Range<u64>) -> Result<Bytes, ReadError> {
+        match self.in_tail(&range) {
+            Some(bytes) => Ok(bytes),
+            None => self.files.read(self.file, range).await,
+        }
+    }
+
+    async fn kept(&self, range: Range<u64>) -> Result<Bytes, ReadError> {
+        match self.in_tail(&range) {
+            Some(bytes) => Ok(bytes),
+            None => self.files.kept(self.file, range).await,
+        }
+    }
+
+    async fn facts(&self) -> Result<Vec<Fact>, ReadError> {
+        Ok(shard::read_facts(&self.read(self.footer.facts()).await?))
+    }
+
+    /// The page that has keys on both sides of this one, or else an empty range between those before it and the others.
+    async fn border(&self, key: Key) -> Result<Range<u64>, ReadError> {
+        let root = self.kept(self.footer.root()).await?;
+        let Some(piece) = last_through(root.as_chunks::<{ Key::BYTES }>().0, key) else { return Ok(0..0) };
+        let (first, bytes) = self.page_of(&self.kept(self.footer.piece(piece)).await?, key)?;
+        Ok(match (first.key == key, first.is_busy) {
+            (true, _) => bytes.start..bytes.start,
+            (false, true) => bytes.end..bytes.end,
+            (false, false) => bytes,
+        })
+    }
+
+    /// The page of a piece that a key would be on.
+    fn page_of(&self, piece: &[u8], key: Key) -> Result<(Pointer, Range<u64>), Malformed> {
+        let pointers = piece.as_chunks::<POINTER_BYTES>().0;
+        let nth = last_through(&pointers[..pointers.len() - 1], key).ok_or(Malformed)?;
+        let (own, end) = (Pointer::read(&pointers[nth]), Pointer::read(&pointers[nth + 1]).start);
+        require(own.start < end && end <= self.footer.page_bytes).map(|()| (own, own.start..end))
+    }
+
+    /// The pages that may have accounts, which are in order.
+    async fn pages<'s>(&self, sought: &'s [Sought]) -> Result<Vec<Page<'s>>, ReadError> {
+        let root = self.kept(self.footer.root()).await?;
+        let piece_of = |&(key, _): &Sought| last_through(root.as_chunks::<{ Key::BYTES }>().0, key);
+        let read = async |piece: usize, mut sought: &'s [Sought]| {
+            let (piece, mut pages) = (self.kept(self.footer.piece(piece)).await?, Vec::new());
+            while let Some(&(key, _)) = sought.first() {
+                let (first, bytes) = self.page_of(&piece, key)?;
+                let is_here = |it: &&Sought| {
+                    it.0 == key || !first.is_busy && self.page_of(&piece, it.0).is_ok_and(|it| it.0 == first)
+                };
+                let own = sought.split_off(..sought.iter().take_while(is_here).count()).ok_or(Malformed)?;
+                if !first.is_busy || first.key == key {
+                    pages.push(Page { bytes, is_busy: first.is_busy, sought: own });
+                }
+            }
+            Ok::<_, ReadError>(pages)
+        };
+        let groups = sought.chunk_by(|a, b| piece_of(a) == piece_of(b));
+        let reads = Vec::from_iter(groups.filter_map(|own| Some(read(piece_of(&own[0])?, own).boxed())));
+        stream::iter(reads).buffered(READS_AT_ONCE).try_concat().boxed().await
+    }
+
+    /// The slices in some pages, which are in order and near each other.
+    async fn lists(&self, pages: &[Page<'_>], want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+        let (start, span) = (pages[0].bytes.start, self.footer.span);
+        let (bytes, mut slices) =
+            (self.read(start..pages[pages.len() - 1].bytes.end + WINDOW as u64).await?, Vec::new());
+        for Page { bytes: range, sought, .. } in pages {
+            let mut accounts =
+                Accounts::new(&bytes[(range.start - start) as usize..], range.end - range.start, span.start)?;
+            let mut sought = sought.iter().peekable();
+            while sought.peek().is_some()
+                && let Some((key, account)) = accounts.next()?
+            {
+                let Account::List(list) = account else { return Err(Malformed.into()) };
+                while let Some(&(own, nth)) = sought.next_if(|it| it.0 <= key) {
+                    let piece = match (own == key, want.span.covers(span)) {
+                        (false, _) => continue,
+                        (true, true) => (Piece::List(list.block), list.bytes()),
+                        (true, false) => select::of_list(list, want.span)?,
+                    };
+                    slices.extend((!piece.1.is_empty()).then(|| (nth, Slice::new(&[piece], Height::MAX))));
+                }
+            }
+        }
+        // Pages in memory are read without a wait, and the caller would take a long silence for a fault.
+        tokio::task::coop::consume_budget().await;
+        Ok(slices)
+    }
+
+    /// The slice of a busy account.
+    async fn lanes(&self, page: &Page<'_>, want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+        let (start, end) = (page.bytes.start + BUSY_HEAD as u64, page.bytes.end);
+        require(start < end)?;
+        let head = self.kept(start..end.min(start + TABLE_BYTES as u64)).await?;
+        let table = Table::read(&head)?;
+        require(table.len == end - start)?;
+        let lanes = Vec::from_iter(table.lanes.iter().filter(|lane| select::is_wanted(lane, want)));
+        let in_file = |range: &Range<u64>| start + range.start..start + range.end;
+
+        let marks = Vec::from_iter(lanes.iter().map(|lane| in_file(&lane.marks)));
+        let marks = match marks.iter().map(|range| within(&head, start, range)).collect() {
+            Some(marks) => marks,
+            None => gather(&marks, |range| self.kept(range)).await?,
+        };
+        let lanes = lanes.into_iter().zip(marks).map(|(lane, marks)| Ok((lane, lane.read_marks(&marks)?)));
+        let (pieces, end) = select::of_lanes(&lanes.collect::<Result<Vec<_>, Malformed>>()?, want);
+        if pieces.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ranges = Vec::from_iter(pieces.iter().map(|(_, range)| in_file(range)));
+        let bytes = gather(&ranges, |range| self.read(range)).await?;
+        let slice = Slice::new(&Vec::from_iter(pieces.iter().zip(&bytes).map(|(it, bytes)| (it.0, &bytes[..]))), end);
+        tokio::task::coop::consume_budget().await;
+        Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect())
+    }
+}
+
+/// The last of some items, each of which starts with a key, whose key is no greater than this one.
+fn last_through<const N: usize>(items: &[[u8; N]], key: Key) -> Option<usize> {
+    items.partition_point(|item| Key::read(0, &super::key::array(item)) <= key).checked_sub(1)
+}
+
+/// A range of a file, if it is among `bytes`, which start at `start`.
+fn within(bytes: &Bytes, start: u64, range: &Range<u64>) -> Option<Bytes> {
+    let is_within = start <= range.start && range.end <= start + bytes.len() as u64;
+    is_within.then(|| bytes.slice((range.start - start) as usize..(range.end - start) as usize))
+}
+
+/// The bytes of each range, in few reads.
+async fn gather<F>(ranges: &[Range<u64>], read: impl Fn(Range<u64>) -> F) -> Result<Vec<Bytes>, ReadError>
+where
+    F: Future<Output = Result<Bytes, ReadError>>,
+{
+    let (reads, mut found) = (store::coalesce(ranges.iter().cloned(), NEAR_BYTES), Vec::new());
+    for some in reads.chunks(READS_AT_ONCE) {
+        found.extend(try_join_all(Vec::from_iter(some.iter().cloned().map(&read))).await?);
+    }
+    let cut = |range: &Range<u64>| {
+        let nth = reads.partition_point(|read| read.start <= range.start) - 1;
+        within(&found[nth], reads[nth].start, range).ok_or(Malformed.into())
+    };
+    ranges.iter().map(cut).collect()
+}

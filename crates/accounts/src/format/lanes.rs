@@ -1,0 +1,259 @@
+//! A busy account's entries, in one *lane* for each stream and range of tokens.
+//!
+//! A lane is a list, followed by its saved sums. It is cut into *stretches*, each with a *mark* that says where it ends.
+
+use super::entry::{Buffer, Entry, List, WINDOW};
+use super::kind::STREAMS;
+use super::sums::{LEVELS, Sums};
+use super::{Malformed, require, take, take_array, take_number};
+use crate::token_range::{FINEST, TokenRange, finest_of};
+use corvid::{Height, varint};
+use itertools::Itertools;
+use ledger::Contracts;
+use std::cell::Cell;
+use std::ops::Range;
+
+const MOST_BITS: u8 = FINEST.ilog2() as u8;
+
+/// A stream is cut into as many lanes as leaves each this many bytes on average.
+const LANE_BYTES: u64 = 48 << 10;
+
+/// The entries of a lane's first stretches. Later ones grow with the root of its length, and so does their number.
+const STRETCH_ENTRIES: u64 = 128;
+
+/// The most that a table takes: three numbers of up to seven bytes for each lane.
+pub const TABLE_BYTES: usize = STREAMS * (1 + FINEST * 3 * 7);
+
+/// Where a lane's parts are, counted from the start of the table.
+pub struct Lane {
+    pub stream: usize,
+    /// It is one of two to this power.
+    bits: u8,
+    pub tokens: TokenRange,
+    pub marks: Range<u64>,
+    pub list: Range<u64>,
+    pub sums: Range<u64>,
+}
+
+/// The lanes that have entries.
+pub struct Table {
+    pub lanes: Vec<Lane>,
+    /// Of the table, all marks and all lanes.
+    pub len: u64,
+}
+
+impl Table {
+    pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
+        let (rest, mut lanes, mut ends) = (&mut &bytes[..], Vec::new(), [0; 2]);
+        for stream in 0..STREAMS {
+            let [bits] = take_array(rest)?;
+            require(bits <= MOST_BITS)?;
+            for tokens in TokenRange::split(1 << bits) {
+                let mut next = |end: usize| {
+                    let start = ends[end];
+                    take_number(rest).inspect(|len| ends[end] += len).map(|len| start..start + len)
+                };
+                let marks = next(0)?;
+                if !marks.is_empty() {
+                    lanes.push(Lane { stream, bits, tokens, marks, list: next(1)?, sums: next(1)? });
+                }
+            }
+        }
+        let marks_start = (bytes.len() - rest.len()) as u64;
+        for Lane { marks, list, sums, .. } in &mut lanes {
+            for (range, start) in [(marks, marks_start), (list, marks_start + ends[0]), (sums, marks_start + ends[0])] {
+                *range = start + range.start..start + range.end;
+            }
+        }
+        Ok(Self { lanes, len: marks_start + ends[0] + ends[1] })
+    }
+}
+
+/// The end of a stretch. The first mark is the lane's start.
+#[derive(Clone)]
+pub struct Mark {
+    /// That of the entry before it, or else of the first.
+    pub block: Height,
+    /// Counted from the start of the table, as the sums are.
+    pub at: u64,
+    /// The entries before it.
+    pub entries: u64,
+    /// For each level, the saved sums of those entries.
+    pub sums: [Option<Range<u64>>; LEVELS],
+}
+
+impl Lane {
+    /// There are at least two.
+    pub fn read_marks(&self, mut bytes: &[u8]) -> Result<Vec<Mark>, Malformed> {
+        let (bytes, mut sums_end) = (&mut bytes, self.sums.start);
+        let sums = [const { Some(0..0) }; LEVELS];
+        let mut mark = Mark { block: take_number(bytes)?, at: self.list.start, entries: 0, sums };
+        let mut marks = vec![mark.clone()];
+        while !bytes.is_empty() {
+            mark.block += take_number(bytes)?;
+            mark.at += take_number(bytes)?;
+            let entries = take_number(bytes)?;
+            mark.entries += entries >> LEVELS;
+            for (level, sums) in mark.sums.iter_mut().enumerate() {
+                let len = (entries >> level & 1 == 1).then(|| take_number(bytes)).transpose()?;
+                *sums = len.map(|len| sums_end..sums_end + len);
+                sums_end += len.unwrap_or(0);
+            }
+            require(mark.at <= self.list.end && sums_end <= self.sums.end && (mark.block | mark.entries) >> 48 == 0)?;
+            marks.push(mark.clone());
+        }
+        require(marks.len() > 1 && (mark.at, sums_end) == (self.list.end, self.sums.end)).map(|()| marks)
+    }
+}
+
+/// A busy account that is all in memory.
+pub struct Busy<'a> {
+    pub table: Table,
+    /// From the table's start to a [`WINDOW`] after the last lane.
+    bytes: &'a [u8],
+}
+
+impl<'a> Busy<'a> {
+    pub fn new(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let table = Table::read(bytes)?;
+        Ok(Self { bytes: take(&mut &bytes[..], table.len as usize + WINDOW)?, table })
+    }
+
+    /// The range is one of its table's or marks'.
+    pub fn bytes(&self, range: &Range<u64>) -> &'a [u8] {
+        &self.bytes[range.start as usize..range.end as usize]
+    }
+
+    pub fn between(&self, from: &Mark, to: &Mark) -> Result<List<'a>, Malformed> {
+        List::new(&self.bytes[from.at as usize..], to.at - from.at, from.block)
+    }
+
+    fn list(&self, lane: &Lane) -> Result<List<'a>, Malformed> {
+        let first_block = take_number(&mut self.bytes(&lane.marks))?;
+        List::new(&self.bytes[lane.list.start as usize..], lane.list.end - lane.list.start, first_block)
+    }
+}
+
+/// Writes the table, marks and lanes of the `loose` entries, which are in order, and of `stored` lanes.
+/// Gives the block after the last.
+pub fn write<'a>(
+    out: &mut Buffer,
+    loose: &[Entry<'a>],
+    stored: &[Busy<'a>],
+    contracts: &Contracts,
+) -> Result<Height, Malformed> {
+    let lanes = |stream| {
+        stored
+            .iter()
+            .flat_map(|it| it.table.lanes.iter().map(move |lane| (it, lane)))
+            .filter(move |it| it.1.stream == stream)
+    };
+    let mut bytes = [0; STREAMS];
+    for entry in loose {
+        bytes[entry.fields()?.kind().stream()] += entry.len() as u64;
+    }
+    let bits: [u8; STREAMS] = std::array::from_fn(|stream| {
+        let bytes = bytes[stream] + lanes(stream).map(|(_, lane)| lane.list.end - lane.list.start).sum::<u64>();
+        let bits = ((bytes / LANE_BYTES).max(1).ilog2() as u8).min(MOST_BITS);
+        lanes(stream).map(|(_, lane)| lane.bits).fold(bits, u8::max)
+    });
+
+    // Only small lanes are cut further. A large one is copied as it is read.
+    let mut dealt = bits.map(|bits| vec![Vec::new(); 1 << bits]);
+    let mut copied = bits.map(|bits| vec![Vec::new(); 1 << bits]);
+    let mut deal = |entry: Entry<'a>| {
+        let fields = entry.fields()?;
+        let (stream, mut nth) = (fields.kind().stream(), 0);
+        if bits[stream] > 0 {
+            nth = finest_of(&fields.token().address(contracts)?) >> (MOST_BITS - bits[stream]);
+        }
+        dealt[stream][usize::from(nth)].push(entry);
+        Ok(())
+    };
+    loose.iter().copied().try_for_each(&mut deal)?;
+    for (busy, lane) in (0..STREAMS).flat_map(lanes) {
+        match lane.bits == bits[lane.stream] {
+            true => {
+                copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(busy.list(lane)?)
+            }
+            false => busy.list(lane)?.each(|entry, _| deal(entry)).map(drop)?,
+        }
+    }
+
+    let (start, mut table, mut writer) = (out.len(), Vec::new(), Writer::new(out));
+    for (dealt, copied) in dealt.into_iter().zip(copied) {
+        table.push(dealt.len().ilog2() as u8);
+        for (mut entries, lists) in dealt.into_iter().zip(copied) {
+            if !stored.is_empty() {
+                entries.sort_by_key(|entry| entry.block());
+            }
+            let failure = Cell::new(Ok(()));
+            let of_list = |mut list: List<'a>| {
+                let failure = &failure;
+                std::iter::from_fn(move || list.next().inspect_err(|&it| failure.set(Err(it))).ok()?.map(|it| it.0))
+            };
+            let bytes = entries.iter().map(|it| it.len()).chain(lists.iter().map(|it| it.bytes().len())).sum();
+            match lists.is_empty() {
+                true => writer.put_lane(entries.into_iter(), bytes, &mut table)?,
+                false => {
+                    let is_before = |a: &Entry<'_>, b: &Entry<'_>| a.block() < b.block();
+                    let all = lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(entries, is_before);
+                    writer.put_lane(all, bytes, &mut table)?;
+                }
+            }
+            failure.get()?;
+        }
+    }
+    let Writer { marks, end, .. } = writer;
+    table.extend(marks);
+    out.insert(start, &table);
+    Ok(end)
+}
+
+struct Writer<'a> {
+    out: &'a mut Buffer,
+    marks: Vec<u8>,
+    sums: Sums,
+    /// The block after the last entry.
+    end: Height,
+}
+
+impl<'a> Writer<'a> {
+    fn new(out: &'a mut Buffer) -> Self {
+        Self { out, marks: Vec::new(), sums: Sums::default(), end: 0 }
+    }
+
+    /// The entries are in order, and take about so many `bytes`.
+    fn put_lane<'e>(
+        &mut self,
+        entries: impl Iterator<Item = Entry<'e>>,
+        bytes: usize,
+        table: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        let (starts, mut entries, mut saved) = ([self.marks.len(), self.out.len()], entries.peekable(), Vec::new());
+        let Some(mut block) = entries.peek().map(|entry| entry.block()) else {
+            table.push(0);
+            return Ok(());
+        };
+        varint::put(block, &mut self.marks);
+        self.sums.start(bytes);
+        let mut count = 0u64;
+        while entries.peek().is_some() {
+            let before = (block, self.out.len(), count);
+            for entry in entries.by_ref().take(STRETCH_ENTRIES.max(2 * count.isqrt()) as usize) {
+                self.out.put(|out| entry.put(block, out));
+                self.sums.add(entry)?;
+                (block, count) = (entry.block(), count + 1);
+            }
+            let lens = self.sums.save(count, entries.peek().is_none(), &mut saved);
+            let flags = lens.iter().rev().fold(0, |flags, len| flags << 1 | u64::from(len.is_some()));
+            let numbers = [block - before.0, (self.out.len() - before.1) as u64, (count - before.2) << LEVELS | flags];
+            numbers.into_iter().chain(lens.into_iter().flatten()).for_each(|it| varint::put(it, &mut self.marks));
+        }
+        let lens = [self.marks.len() - starts[0], self.out.len() - starts[1], saved.len()];
+        lens.into_iter().for_each(|len| varint::put(len as u64, table));
+        self.out.extend(&saved);
+        self.end = self.end.max(block + 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,306 @@
+//! A shard's file: its accounts in *pages*, the facts, a directory of the pages in two levels, and a footer.
+
+use super::entry::{Buffer, Entry, List, WINDOW};
+use super::key::{Key, array, prefix};
+use super::lanes::{self, Busy};
+use super::{Malformed, require, take, take_array};
+use crate::emitters::Fact;
+use bytes::Bytes;
+use corvid::{Height, Span};
+use ledger::Contracts;
+use std::ops::Range;
+
+/// A page has this many bytes at most, unless it has just one account.
+const PAGE_BYTES: usize = 4 << 10;
+
+/// An account with more bytes than this is *busy*. It has lanes, and a page of its own.
+const BUSY_BYTES: usize = 24 << 10;
+
+/// The pages in one *piece* of the directory, which is read and kept as a whole. The *root* has each piece's first key.
+pub const PIECE_PAGES: usize = 128;
+
+/// A page's first key, and six bytes for its start above a flag for a busy account.
+pub const POINTER_BYTES: usize = Key::BYTES + 6;
+pub const FACT_BYTES: usize = 16;
+pub const FOOTER_BYTES: usize = 53;
+
+const MAGIC: [u8; 8] = *b"LPLEGS\0\x01";
+
+/// The low five bits of an account's tag, unless they are the length of its list.
+const BUSY: u8 = 0;
+const ONE_BYTE: u8 = 1;
+const TWO_BYTES: u8 = 2;
+
+/// Which shard it is, of `2^bits`.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub bits: u8,
+    pub nth: u32,
+}
+
+impl Place {
+    /// Its part of facts that are in order.
+    pub fn own_facts(self, facts: &[Fact]) -> &[Fact] {
+        let shard = |fact: &Fact| prefix((fact.0 >> 64) as u64, self.bits);
+        &facts[facts.partition_point(|it| shard(it) < self.nth)..facts.partition_point(|it| shard(it) <= self.nth)]
+    }
+}
+
+/// Puts facts in order, and keeps each contract's earliest of each sign.
+pub fn sort_facts(facts: &mut Vec<Fact>) {
+    facts.sort_unstable();
+    facts.dedup_by_key(|fact| (fact.emitter(), fact.sign()));
+}
+
+pub fn put_facts(facts: &[Fact], out: &mut Vec<u8>) {
+    facts.iter().for_each(|fact| out.extend(fact.0.to_le_bytes()));
+}
+
+pub fn read_facts(bytes: &[u8]) -> Vec<Fact> {
+    bytes.as_chunks().0.iter().map(|&bytes| Fact(u128::from_le_bytes(bytes))).collect()
+}
+
+/// A page's place in the directory.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Pointer {
+    pub key: Key,
+    pub start: u64,
+    pub is_busy: bool,
+}
+
+impl Pointer {
+    fn put(self, out: &mut Vec<u8>) {
+        out.extend(self.key.to_bytes());
+        out.extend(&(self.start << 1 | u64::from(self.is_busy)).to_le_bytes()[..6]);
+    }
+
+    #[inline]
+    pub fn read(bytes: &[u8; POINTER_BYTES]) -> Self {
+        let number = u64::from_le_bytes(array(&bytes[POINTER_BYTES - 8..])) >> 16;
+        Self { key: Key::read(0, &array(bytes)), start: number >> 1, is_busy: number & 1 == 1 }
+    }
+}
+
+pub struct Footer {
+    pub place: Place,
+    /// It has the blocks of all entries. Lists count from its start.
+    pub span: Span,
+    pub page_bytes: u64,
+    pub pages: u64,
+    facts: u64,
+}
+
+impl Footer {
+    fn put(&self, out: &mut Vec<u8>) {
+        let numbers = [self.span.start, self.span.end, self.page_bytes, self.pages, self.facts];
+        numbers.iter().for_each(|number| out.extend(number.to_le_bytes()));
+        out.extend(self.place.nth.to_le_bytes());
+        out.push(self.place.bits);
+        out.extend(MAGIC);
+    }
+
+    /// From the last bytes of a file that is `len` long.
+    pub fn read(tail: &[u8], len: u64) -> Result<Self, Malformed> {
+        let bytes = &mut &tail.last_chunk::<FOOTER_BYTES>().ok_or(Malformed)?[..];
+        let numbers: [u64; 5] = std::array::from_fn(|nth| u64::from_le_bytes(array(&bytes[8 * nth..])));
+        take(bytes, size_of_val(&numbers))?;
+        let (nth, [bits]) = (u32::from_le_bytes(take_array(bytes)?), take_array(bytes)?);
+        require(*bytes == MAGIC && bits < 32 && nth >> bits == 0 && numbers.iter().all(|number| number >> 48 == 0))?;
+        let [start, end, page_bytes, pages, facts] = numbers;
+        let footer = Self { place: Place { bits, nth }, span: Span { start, end }, page_bytes, pages, facts };
+        require(start <= end && footer.root().end + FOOTER_BYTES as u64 == len).map(|()| footer)
+    }
+
+    pub fn facts(&self) -> Range<u64> {
+        let start = self.page_bytes + WINDOW as u64;
+        start..start + self.facts * FACT_BYTES as u64
+    }
+
+    /// The pointers to some pages, and the one after them. One more than the pages have stands at the end.
+    pub fn pointers(&self, pages: Range<u64>) -> Range<u64> {
+        let at = |page: u64| self.facts().end + page * POINTER_BYTES as u64;
+        at(pages.start)..at(pages.end.min(self.pages) + 1)
+    }
+
+    pub fn piece(&self, nth: usize) -> Range<u64> {
+        self.pointers((nth * PIECE_PAGES) as u64..((nth + 1) * PIECE_PAGES) as u64)
+    }
+
+    pub fn root(&self) -> Range<u64> {
+        let start = self.pointers(0..self.pages).end;
+        start..start + self.pages.div_ceil(PIECE_PAGES as u64) * Key::BYTES as u64
+    }
+}
+
+/// Writes accounts in order of their keys.
+pub struct Pages {
+    out: Buffer,
+    pointers: Vec<Pointer>,
+    /// The length at which the last page is full.
+    page_end: usize,
+    last: Key,
+    span: Span,
+}
+
+impl Pages {
+    /// No entry is of a block before `first_block`.
+    pub fn new(first_block: Height, capacity: usize) -> Self {
+        let (out, span) = (Buffer::with_capacity(capacity), Span::new(first_block, first_block));
+        Self { out, pointers: Vec::new(), page_end: 0, last: Key::default(), span }
+    }
+
+    /// Writes an account that has the `loose` entries, best in order, and those of some `stored` lanes.
+    #[inline(always)]
+    pub fn put_account<'a>(
+        &mut self,
+        key: Key,
+        loose: &mut Vec<Entry<'a>>,
+        stored: &[Busy<'a>],
+        contracts: &Contracts,
+    ) -> Result<(), Malformed> {
+        let (mut len, mut block, mut is_in_order) = (0usize, self.span.start, true);
+        for entry in &*loose {
+            is_in_order &= block <= entry.block();
+            (len, block) = (len.wrapping_add(entry.len_after(block)), entry.block());
+        }
+        if !is_in_order {
+            (len, block) = self.sort(loose)?;
+        }
+        if len > BUSY_BYTES || !stored.is_empty() {
+            return self.put_busy(key, loose, stored, contracts);
+        }
+        let shared = match self.out.len() + len + Key::BYTES < self.page_end {
+            true => ((key.hash ^ self.last.hash | 1).leading_zeros() / 8) as u8,
+            false => self.start_page(key, false),
+        };
+        (self.last, self.span.end) = (key, self.span.end.max(block + 1));
+        self.out.put(|out| {
+            let (code, extra) = match len {
+                ..32 => (len as u8, 0),
+                32..256 => (ONE_BYTE, 1),
+                _ => (TWO_BYTES, 2),
+            };
+            out[0] = shared << 5 | code;
+            key.put(shared, out[1..].first_chunk_mut().expect("a window has room"));
+            let at = 1 + Key::BYTES - usize::from(shared & 7);
+            out[at..at + 2].copy_from_slice(&(len as u16).to_le_bytes());
+            at + extra
+        });
+        let mut before = self.span.start;
+        for entry in &*loose {
+            self.out.put(|out| entry.put(before, out));
+            before = entry.block();
+        }
+        Ok(())
+    }
+
+    /// Gives the length of their list, and the last block.
+    fn sort(&self, entries: &mut [Entry<'_>]) -> Result<(usize, Height), Malformed> {
+        entries.sort_by_key(|entry| entry.block());
+        require(entries[0].block() >= self.span.start)?;
+        Ok(entries.iter().fold((0, self.span.start), |(len, block), it| (len + it.len_after(block), it.block())))
+    }
+
+    /// Gives the number of bytes that its first key shares with the one before, which is none.
+    fn start_page(&mut self, key: Key, is_busy: bool) -> u8 {
+        self.pointers.push(Pointer { key, start: self.out.len() as u64, is_busy });
+        self.page_end = if is_busy { 0 } else { self.out.len() + PAGE_BYTES };
+        0
+    }
+
+    fn put_busy<'a>(
+        &mut self,
+        key: Key,
+        loose: &[Entry<'a>],
+        stored: &[Busy<'a>],
+        contracts: &Contracts,
+    ) -> Result<(), Malformed> {
+        self.start_page(key, true);
+        self.out.extend(&[BUSY]);
+        self.out.extend(&key.to_bytes());
+        self.span.end = self.span.end.max(lanes::write(&mut self.out, loose, stored, contracts)?);
+        Ok(())
+    }
+
+    /// Puts pages with one first block end to end. There must be some.
+    pub fn join(mut all: Vec<Pages>) -> Self {
+        if all.len() == 1 {
+            return all.remove(0);
+        }
+        let len: usize = all.iter().map(|pages| pages.out.len()).sum();
+        let mut whole = Self::new(all[0].span.start, len + len / 32);
+        for Pages { out, pointers, span, .. } in all {
+            let start = whole.out.len() as u64;
+            whole.pointers.extend(pointers.into_iter().map(|it| Pointer { start: start + it.start, ..it }));
+            whole.out.extend(&out.into_vec());
+            whole.span.end = whole.span.end.max(span.end);
+        }
+        whole
+    }
+
+    pub fn finish(self, place: Place, facts: &[Fact]) -> Bytes {
+        let (page_bytes, pages) = (self.out.len() as u64, self.pointers.len() as u64);
+        let footer = Footer { place, span: self.span, page_bytes, pages, facts: facts.len() as u64 };
+        let mut out = self.out.into_vec();
+        out.reserve_exact(footer.root().end as usize + FOOTER_BYTES - out.len());
+        out.extend([0; WINDOW]);
+        put_facts(facts, &mut out);
+        self.pointers.iter().for_each(|pointer| pointer.put(&mut out));
+        Pointer { key: Key::default(), start: page_bytes, is_busy: false }.put(&mut out);
+        self.pointers.iter().step_by(PIECE_PAGES).for_each(|pointer| out.extend(pointer.key.to_bytes()));
+        footer.put(&mut out);
+        out.into()
+    }
+}
+
+/// What an account has in one shard.
+pub enum Account<'a> {
+    List(List<'a>),
+    Busy(Busy<'a>),
+}
+
+/// The bytes of a busy account before its lanes' own.
+pub const BUSY_HEAD: usize = 1 + Key::BYTES;
+
+/// Reads the accounts of whole pages.
+pub struct Accounts<'a> {
+    /// It ends a [`WINDOW`] after the pages.
+    bytes: &'a [u8],
+    first_block: Height,
+    last: Key,
+}
+
+impl<'a> Accounts<'a> {
+    /// The pages are the first `len` of `bytes`.
+    pub fn new(bytes: &'a [u8], len: u64, first_block: Height) -> Result<Self, Malformed> {
+        Ok(Self { bytes: bytes.get(..len as usize + WINDOW).ok_or(Malformed)?, first_block, last: Key::default() })
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<Option<(Key, Account<'a>)>, Malformed> {
+        if self.bytes.len() == WINDOW {
+            return Ok(None);
+        }
+        let head: &[u8; 32] = self.bytes.first_chunk().ok_or(Malformed)?;
+        let (shared, code) = (head[0] >> 5, head[0] & 31);
+        self.last = Key::read(shared, &array(&head[1..])).after(self.last, shared);
+        let at = 1 + Key::BYTES - usize::from(shared);
+        let (at, len) = match code {
+            BUSY => return self.busy(at).map(|busy| Some((self.last, Account::Busy(busy)))),
+            ONE_BYTE => (at + 1, head[at].into()),
+            TWO_BYTES => (at + 2, u16::from_le_bytes(array(&head[at..])).into()),
+            len => (at, len.into()),
+        };
+        let list = List::new(&self.bytes[at..], len, self.first_block)?;
+        self.bytes = &self.bytes[at + len as usize..];
+        Ok(Some((self.last, Account::List(list))))
+    }
+
+    #[inline(never)]
+    fn busy(&mut self, at: usize) -> Result<Busy<'a>, Malformed> {
+        require(at == BUSY_HEAD)?;
+        let busy = Busy::new(&self.bytes[at..])?;
+        self.bytes = &self.bytes[at + busy.table.len as usize..];
+        Ok(busy)
+    }
+}

@@ -1,0 +1,164 @@
+//! A lane's saved sums. Each has all entries from the lane's start to some mark.
+
+use super::entry::{Entry, Token};
+use super::kind::{ITEM, Kind, NAMED, TOKEN};
+use super::{Malformed, require, take, take_array};
+use crate::{Amount, Role, Total};
+use corvid::{U256, varint};
+use foldhash::HashMap;
+use ledger::Contracts;
+use std::collections::hash_map;
+
+/// The totals of each role for the legs without an item, and the net amounts of items.
+/// The second are saved only beside the first.
+pub const LEVELS: usize = 2;
+pub const TOKENS: usize = 0;
+pub const ITEMS: usize = 1;
+
+/// Sums are saved after this many entries, or after this many for each of their rows if that is more.
+/// At a lane's end, half as many will do.
+const LEAST_ENTRIES: u64 = 2048;
+const ENTRIES_PER_ROW: u64 = 4;
+
+/// A shorter lane is not summed.
+const LEAST_BYTES: usize = 4 * LEAST_ENTRIES as usize;
+
+/// A lane that holds more items than this saves no further sums of them. It bounds the writer's memory.
+const MOST_ITEMS: usize = 1 << 18;
+
+/// In a row's second byte, above the length of its amount.
+const NEGATIVE: u8 = 1 << 7;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Sum {
+    amount: Amount,
+    count: i64,
+}
+
+/// The running sums of the lane that is being written.
+#[derive(Default)]
+pub struct Sums {
+    tokens: HashMap<(Token, Kind), Sum>,
+    items: HashMap<(Token, Kind, U256), Sum>,
+    /// For each level that is still kept, the entries that it was last saved with.
+    saved_at: [Option<u64>; LEVELS],
+}
+
+impl Sums {
+    /// Begins a lane of about so many bytes.
+    pub fn start(&mut self, bytes: usize) {
+        self.tokens.clear();
+        self.items.clear();
+        self.saved_at = [(bytes >= LEAST_BYTES).then_some(0); LEVELS];
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, entry: Entry<'_>) -> Result<(), Malformed> {
+        if self.saved_at[TOKENS].is_none() {
+            return Ok(());
+        }
+        let fields = entry.fields()?;
+        let (kind, token) = (fields.kind(), fields.token());
+        if kind.has(TOKEN | NAMED) {
+            let amount = match (kind.has(TOKEN), kind.has(ITEM)) {
+                (true, true) => fields.id(),
+                (true, false) => fields.amount(),
+                (false, _) => U256::ZERO,
+            };
+            let sum = self.tokens.entry((token, Kind(kind.0 & !ITEM))).or_default();
+            *sum = Sum { amount: sum.amount + amount.into(), count: sum.count + 1 };
+        }
+        if kind.has(ITEM) && self.saved_at[ITEMS].is_some() {
+            self.add_item(token, kind, fields.id(), fields.amount().into());
+        }
+        Ok(())
+    }
+
+    fn add_item(&mut self, token: Token, kind: Kind, id: U256, amount: Amount) {
+        let (role, amount, count) = net(kind.role(), amount, 1);
+        match self.items.entry((token, Kind::new(kind.form(), role, ITEM), id)) {
+            hash_map::Entry::Vacant(place) => _ = place.insert(Sum { amount, count }),
+            hash_map::Entry::Occupied(mut place) => {
+                let sum = place.get_mut();
+                *sum = Sum { amount: sum.amount + amount, count: sum.count + count };
+                if sum.count == 0 && sum.amount.is_zero() {
+                    place.remove();
+                }
+            }
+        }
+    }
+
+    /// Writes the levels that are due after so many `entries`, and gives the bytes of each.
+    pub fn save(&mut self, entries: u64, is_last: bool, out: &mut Vec<u8>) -> [Option<u64>; LEVELS] {
+        if self.items.len() > MOST_ITEMS {
+            (self.items, self.saved_at[ITEMS]) = Default::default();
+        }
+        let is_due = |level: usize, rows: usize| {
+            let needed = LEAST_ENTRIES.max(ENTRIES_PER_ROW * rows as u64) >> u32::from(is_last);
+            self.saved_at[level].is_some_and(|saved_at| entries - saved_at >= needed)
+        };
+        let has_items = is_due(ITEMS, self.tokens.len() + self.items.len());
+        let has_tokens = has_items || is_due(TOKENS, self.tokens.len());
+        let tokens = self.tokens.iter().map(|(&(token, kind), &sum)| ((token, kind, U256::ZERO), sum));
+        let items = self.items.iter().map(|(&subject, &sum)| (subject, sum));
+        let lens = [has_tokens.then(|| put_rows(tokens, out)), has_items.then(|| put_rows(items, out))];
+        for (saved_at, len) in self.saved_at.iter_mut().zip(lens) {
+            *saved_at = len.map(|_| entries).or(*saved_at);
+        }
+        lens
+    }
+}
+
+/// Takes what was sent off what was received.
+#[inline(always)]
+pub fn net(role: Role, amount: Amount, count: i64) -> (Role, Amount, i64) {
+    if role == Role::Sent { (Role::Received, -amount, -count) } else { (role, amount, count) }
+}
+
+/// They are sorted, so that the same entries always give the same bytes. Gives the number of those.
+fn put_rows(rows: impl Iterator<Item = ((Token, Kind, U256), Sum)>, out: &mut Vec<u8>) -> u64 {
+    let (start, mut rows) = (out.len(), Vec::from_iter(rows));
+    rows.sort_unstable_by_key(|&(subject, _)| subject);
+    for ((token, kind, id), Sum { amount, count }) in rows {
+        let (mut spelt, (magnitude, len)) = ([0; 20], amount.magnitude());
+        let spelling = token.put(&mut spelt);
+        let sign = if amount.is_negative() { NEGATIVE } else { 0 };
+        out.extend([kind.0, len as u8 | sign, (id.byte_len() as u8) << 2 | spelling]);
+        out.extend(&spelt[..Token::len(spelling)]);
+        out.extend(&id.as_le_slice()[..id.byte_len()]);
+        out.extend(&magnitude[..len]);
+        varint::put((count << 1 ^ count >> 63) as u64, out);
+    }
+    (out.len() - start) as u64
+}
+
+/// Gives the totals of saved sums.
+#[inline(always)]
+pub fn each_total(mut bytes: &[u8], contracts: &Contracts, mut give: impl FnMut(Total)) -> Result<(), Malformed> {
+    let bytes = &mut bytes;
+    while !bytes.is_empty() {
+        let [kind, signed_len, lens] = take_array(bytes)?;
+        let (kind, len) = (Kind::checked(kind)?, usize::from(signed_len & !NEGATIVE));
+        let token = match bytes.len() < 20 {
+            true => Token::read(lens, &[bytes, &[0; 20][..]].concat()),
+            false => Token::read(lens, bytes),
+        };
+        take(bytes, Token::len(lens))?;
+        let id = take(bytes, usize::from(lens >> 2))?;
+        let item = kind.has(ITEM).then(|| U256::try_from_le_slice(id).ok_or(Malformed)).transpose()?;
+        let amount = Amount::from_magnitude(bytes, len, signed_len & NEGATIVE != 0).ok_or(Malformed)?;
+        take(bytes, len)?;
+        let count: u64 = varint::take(bytes).ok_or(Malformed)?;
+        // No lane has 2^48 entries, so many of these can be added up.
+        require(len <= 38 && count >> 48 == 0)?;
+        let (token, form, count) =
+            (token.address(contracts)?, kind.form(), (count >> 1) as i64 ^ -((count & 1) as i64));
+        if kind.has(TOKEN | ITEM) {
+            give(Total { token, item, form, role: kind.role(), amount, count });
+        }
+        if kind.has(NAMED) {
+            give(Total { token, item: None, form, role: Role::Named, amount: Amount::ZERO, count });
+        }
+    }
+    Ok(())
+}
