@@ -27,3 +27,26 @@ Wallets are drawn alike from all accounts, since that is what "the median wallet
 Two things make figures easier, and both are asked for by the targets: items now net out, and holdings count to their first 1,000 rows. So figures from before this change cannot be compared with these.
 
 Statements and movements are asked of wallets only. The oracle has no fund's inflows and outflows, and the checker judges those.
+
+## The first figures
+
+0.6.0 and 216af365, which has most of the fixes of 0.6.0's bugs and no index by account, ran in turn on 32 cores with three nodes, at 100M events, with the seeds 7101, 7102 and 7103.
+The commands were `harness wallets --seconds 3 --rates 50` and `harness backfill`. Look-ups are from disk, without idle work. Every answer was right. The host was noisy, most of all for the first seed.
+
+| CPU-ms | 0.6.0 | 216af365 |
+|---|---|---|
+| Median wallet, holdings | 76, 64, 70 | 82, 76, 66 |
+| Its 100 movements | 88, 83, 100 | 114, 102, 90 |
+| 99th percentile, holdings | 1,317, 1,322, 1,409 | 1,587, 1,415, 1,401 |
+| Its 100 movements | 1,166, 1,352, 1,245 | 1,512, 1,476, 1,255 |
+| Busiest wallet, holdings (3 to 6 questions) | 3,321, 3,467, 2,294 | 6,149, 3,658, 2,791 |
+| Largest fund, first page | 6.7, 11.3, 8.0 | 15.3, 14.2, 13.4 |
+| Largest fund, whole | 225, 416, 204 | 265, 456, 229 |
+| Transaction | 5.6, 5.8, 5.0 | 8.1, 7.9, 8.0 |
+
+| Thousand events per CPU-second | 0.6.0 | 216af365 |
+|---|---|---|
+| Dense, 44 bytes an event | 936, 934, 1,040 | 876, 997, 989 |
+| `million-contracts`, 51 bytes | 666, 883, 973 | 817, 925, 913 |
+
+A transaction and the largest fund cost more in all three pairs, so the fixes may have slowed them. Backfill kept only 4 to 8 of the 32 cores busy.

@@ -102,6 +102,8 @@ Its probe and its upload together need more than the user may hold, so the probe
 |---|---|---|---|---|
 | The first with all fixes of 0.6.0's bugs, on libraries that were built, on a busy machine | 17 | 1,409 | 18,500 | 21 jobs failed, and it was stopped during the last |
 | bf0e0857, from a clean clone, on an idle machine | 32 | 934 | 23,500 | Passed. The build took 372 s and 5,350 CPU-s |
+| b980ff45, likewise | 32 | 793 | | Passed |
+| b980ff45, on a new machine | 32 | 779 | 19,200 | One test failed, for lack of a Python package |
 
 **Twelve minutes is missed.** The arithmetic took CPU-seconds from a machine that was half idle. With all 32 virtual cores busy, the same jobs take a fifth to a quarter more, and 23,500 alone fill 735 s. The load reached 88.
 So the order of jobs has little left to give, and the CPU time must fall. The build, the end-to-end tests, the two SQL suites, the simulation and clippy are over half of it. Building DataFusion's hottest crates with
@@ -121,3 +123,7 @@ The first run's failures had these causes:
 
 `no_route_makes_more_of_a_body…` failed once in five runs on a starved machine: its upload was never seen to be charged. The guess is a race. Its probe holds 135 MiB, and if that is so when the upload's last lines arrive,
 the upload is the one that is refused. 32 further runs, up to twenty at once, passed without showing that, and two more were cut off after 70 s. So the cause is not confirmed, and the test is unchanged.
+
+**The test that failed only on a new machine** ran `python3` from `PATH`, where `.ci/run` had put its own environment first. But the queue is itself Python, started before that environment exists, and
+pyenv's shim puts its own interpreter first for all children. The earlier runs had passed because their shell already had another environment with the packages. The test now names its interpreter.
+A run shows nothing of a fresh machine unless its shell is fresh too.
