@@ -31,7 +31,7 @@ Four things decided against ordinary files.
 | If the spools lead nowhere, the stores' newest round does. A check joins whatever else it lists and does not reach | `collect/mod.rs`, `archived/mend.rs` |
 | The copies take a tenth of a disk. The oldest give way, after the archive's were read | `archived/share.rs` |
 | A store compares before it is ready | `archived/refill.rs` |
-| One user could fill the log's room in thirty days at the soonest, with long texts | `allowance.rs` |
+| One user could fill the log's room in an hour at the soonest, and in thirty days with long texts | `allowance.rs` |
 
 ## Smaller choices
 
@@ -41,7 +41,7 @@ Four things decided against ordinary files.
 - **A new round's copy may take half the reserve.** Otherwise a disk that is 93% full would keep every entry in its spool, which is larger, in the same reserve.
 - **A round is still written while the stores refuse.** Waiting for them would break the promise of 60 s, and gain nothing.
 - **Long texts are refused, not cut.** Cutting every statement at some length would let a user hide what was asked behind a long comment. So only the entry of a request that was refused is cut, and that request does not get its real error either.
-- **Short texts are free.** A limit on them would be a limit on questions. One program may rightly ask 2,000 a second, which is 10 GB a day.
+- **Short texts were free**, since a limit on them is a limit on questions, and one program may rightly ask 2,000 a second, which is 10 GB a day. [That was wrong](bugs/short-questions-fill-the-logs-share.md), and they now have a wider allowance.
 - **No merging of copies.** Each round takes at least 4 KiB, or 6.5 GB a busy year. Copying 32 at once was enough for now: see the figures in [the bug](bugs/ready-before-the-logs-copies.md).
 
 ## Wrong guesses

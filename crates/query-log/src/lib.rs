@@ -3,7 +3,7 @@
 //! A node writes its entries as `stream`s to three `spool`s, and an answer waits until two in different zones have synced
 //! its entry (`write`). Every 20 s or so one node moves all spools into the archive (`collect`), as a `round` of sorted
 //! `piece`s. Each stream has a mark there meanwhile, so a round can tell what is missing (`account`).
-//! The spools let go once two stores have a copy of what is `archived`. Each user's texts have an `allowance`.
+//! The spools let go once two stores have a copy of what is `archived`. Each user has an `allowance`.
 
 mod account;
 mod allowance;
@@ -50,6 +50,7 @@ use links::Links;
 use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
 use spool::Spool;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, atomic::AtomicBool};
 use std::time::{Duration, Instant};
@@ -96,6 +97,8 @@ pub struct QueryLog {
     unnoted_start: Mutex<Option<Instant>>,
     turns: collect::Turns,
     allowances: allowance::Allowances,
+    /// How many of each user's requests the next shared entry counts.
+    turned_away: Mutex<BTreeMap<String, u64>>,
 }
 
 impl QueryLog {
@@ -106,7 +109,7 @@ impl QueryLog {
         let (home, thread) = (Handle::current(), Threads::new("query-log", 1, || {})?);
         let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
-        let ((is_full, was_collected, has_failed, allowances), turns) =
+        let ((is_full, was_collected, has_failed, allowances, turned_away), turns) =
             (Default::default(), collect::Turns::new(timeouts.turn));
         let unnoted_start = Some(Instant::now()).into();
         let log = Arc::new(Self {
@@ -119,6 +122,7 @@ impl QueryLog {
             unnoted_start,
             turns,
             allowances,
+            turned_away,
         });
         log.serve(routes);
         Ok(log)

@@ -1,5 +1,6 @@
 //! One request, from its arrival until the log has its end.
 
+use crate::allowance::{Charge, ENTRY_BYTES, SHORT_BYTES};
 use crate::entry::{Entry, abridged};
 use crate::room::SHORT_LINE_BYTES;
 use crate::write::Writer;
@@ -8,15 +9,17 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ledger::Stamp;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+const TALLY_PERIOD: Duration = Duration::from_secs(1);
 const ABANDONED: &str = "the client left before the end of the answer";
 const UNFINISHED: &str = "no end is recorded: it is still being answered, or its node stopped";
 
 /// A request's bound, if it has one, or why it failed.
 pub type Outcome = Result<Option<Stamp>, String>;
 
-/// However it ends, it leaves one entry. If it is dropped, that entry says that the client left.
+/// However it ends, it leaves one entry, or is counted in [a shared one](QueryLog::turn_away). If it is dropped, its entry says that
+/// the client left.
 #[must_use]
 pub struct Request {
     log: Arc<QueryLog>,
@@ -24,10 +27,20 @@ pub struct Request {
     entry: Option<Entry>,
     /// It came after a restored cluster had taken over the log, which would take its entry for a lost one.
     is_too_late: bool,
+    standing: Standing,
     /// The bytes of its text that its user's allowance has been charged, and whether the text has changed since.
     charged: (usize, bool),
-    /// Set if its text is past that allowance. The text is then cut, and the request must not be answered.
+    /// Set if it is past that allowance. The text is then cut, and the request must not be answered.
     refusal: Option<String>,
+}
+
+/// Whether its user's allowance has room for its entry.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unknown,
+    Admitted,
+    /// Nothing of it is written.
+    TurnedAway,
 }
 
 impl QueryLog {
@@ -37,6 +50,7 @@ impl QueryLog {
             log: self.clone(),
             entry: Some(self.entry(user, request)),
             is_too_late: self.links.ledger.is_replaced(),
+            standing: Standing::Unknown,
             charged: (0, true),
             refusal: None,
         }
@@ -47,18 +61,40 @@ impl QueryLog {
         Entry { time: self.links.clock.now(), nonce: rand::random(), node, user, request, ..Entry::default() }
     }
 
+    /// Counts a request that is refused on arrival. In a flood, an entry for each would cost more than the answers.
+    ///
+    /// A second after a user's first, its entry is written with their number.
+    pub fn turn_away(self: &Arc<Self>, user: &str, request: String, reason: String) {
+        let mut counts = self.turned_away.lock();
+        if let Some(count) = counts.get_mut(user) {
+            return *count += 1;
+        }
+        counts.insert(user.into(), 1);
+        drop(counts);
+        let (log, user, mut request) = (self.clone(), user.to_owned(), self.request(user, request));
+        self.charge(&user, Charge::Debt, ENTRY_BYTES).ok();
+        request.standing = Standing::Admitted;
+        self.links.home.spawn(async move {
+            tokio::time::sleep(TALLY_PERIOD).await;
+            let count = log.turned_away.lock().remove(&user).expect("only this task removes it");
+            request.end(Err(format!("{reason} (requests refused on arrival in the last second: {count})")));
+        });
+    }
+
     /// Fails with the reason if `user` may add no such `bytes` now.
-    fn charge(&self, user: &str, bytes: usize) -> Result<(), String> {
-        let daily = (bytes > 0).then(|| allowance::daily_bytes(&self.links.ledger.view())).flatten();
-        let Some(daily) = daily else { return Ok(()) };
-        self.allowances.take(user, bytes, daily, Instant::now()).map_err(|wait| {
-            format!(
-                "your long requests have used up the {} KiB a day that one user may add to the query log on this node: \
-                 send a shorter one, put long lists in a table of your own, or wait for {} s",
-                daily >> 10,
-                wait.as_secs() + 1
-            )
-        })
+    fn charge(&self, user: &str, charge: Charge, bytes: usize) -> Result<(), String> {
+        let limits = (bytes > 0).then(|| self.allowances.limits(&self.links.ledger.view())).flatten();
+        let Some(limits) = limits else { return Ok(()) };
+        self.allowances.take(user, charge, bytes, limits, Instant::now()).map_err(|refusal| refusal.to_string())
+    }
+
+    /// Charges a text of `cost` bytes, of which `paid` were charged before it changed. Fails with the reason if it must be cut.
+    fn charge_text(&self, user: &str, cost: usize, paid: usize) -> Result<(), String> {
+        // A text that has passed is not refused for the note of its files.
+        let has_passed = paid > SHORT_BYTES && cost <= paid + SHORT_LINE_BYTES;
+        let long = if has_passed { 0 } else { cost.saturating_sub(SHORT_BYTES) };
+        self.charge(user, Charge::Debt, (cost - long).saturating_sub(paid))?;
+        self.charge(user, Charge::Long, long)
     }
 
     /// Long lines have a writer of their own, so that short ones neither wait for them nor are refused with them.
@@ -91,11 +127,21 @@ impl Request {
     pub fn check(&mut self) -> Result<()> {
         if let Some(entry) = self.entry.as_mut().filter(|_| std::mem::take(&mut self.charged.1)) {
             let cost = allowance::cost(&entry.request);
-            let is_paid = self.charged.0 > 0 && cost <= self.charged.0 + SHORT_LINE_BYTES;
-            // A text that has passed is not refused for the note of its files.
-            self.refusal = self.log.charge(&entry.user, if is_paid { 0 } else { cost }).err();
-            self.charged.0 = self.charged.0.max(cost);
-            self.refusal.iter().for_each(|_| allowance::cut(&mut entry.request));
+            if self.standing == Standing::Unknown {
+                self.charged.0 = cost.min(SHORT_BYTES);
+                self.refusal = self.log.charge(&entry.user, Charge::Entry, ENTRY_BYTES + self.charged.0).err();
+                self.standing = if self.refusal.is_some() { Standing::TurnedAway } else { Standing::Admitted };
+            }
+            if self.standing == Standing::Admitted {
+                self.refusal = self.log.charge_text(&entry.user, cost, self.charged.0).err();
+                self.charged.0 = self.charged.0.max(cost);
+            }
+            if let Some(refusal) = &self.refusal {
+                allowance::cut(&mut entry.request);
+                if self.standing == Standing::TurnedAway {
+                    self.log.turn_away(&entry.user, entry.request.clone(), refusal.clone());
+                }
+            }
         }
         self.refusal.clone().map_or(Ok(()), |refusal| Err(anyhow::Error::msg(refusal)))
     }
@@ -160,7 +206,8 @@ impl Request {
         let mut entry = self.entry.take()?;
         // An error can repeat as much of a user's text as a request.
         if let Some(error) = &mut entry.error
-            && self.log.charge(&entry.user, allowance::cost(error)).is_err()
+            && self.standing == Standing::Admitted
+            && self.log.charge_text(&entry.user, allowance::cost(error), 0).is_err()
         {
             allowance::cut(error);
         }
@@ -174,7 +221,7 @@ impl Request {
     }
 
     fn send(&self, record: &Entry) {
-        if !self.is_too_late {
+        if !self.is_too_late && self.standing == Standing::Admitted {
             let (writer, line) = self.log.line(record);
             writer.send(line);
         }
@@ -182,6 +229,9 @@ impl Request {
 
     async fn write(&self, record: &Entry) -> Result<()> {
         ensure!(!self.is_too_late, "another cluster has been restored from this one's archive, and has taken it over");
+        if self.standing == Standing::TurnedAway {
+            return Ok(());
+        }
         let (writer, line) = self.log.line(record);
         writer.write(line).await
     }

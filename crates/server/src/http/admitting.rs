@@ -6,7 +6,7 @@
 use super::body;
 use super::connections::{Connection, InUse};
 use super::error::{ApiError, Result};
-use super::logging::{Entry, Sending, TurnedAway};
+use super::logging::{Entry, Sending, turn_away};
 use super::request::{self, Caller};
 use crate::node::Node;
 use admission::{Account, Arrival, Budget, Busy, Held, Limits, Meter, Turn, Turns};
@@ -58,7 +58,6 @@ pub struct Admission {
     bodies: Turns,
     admins_bodies: Turns,
     requests: Budget,
-    turned_away: TurnedAway,
 }
 
 enum Kind<'a> {
@@ -93,7 +92,6 @@ impl Admission {
             bodies: reading("files and long statements"),
             admins_bodies: reading("imports"),
             requests: Budget::new("open requests", connections * 2 / 3),
-            turned_away: TurnedAway::default(),
         }
     }
 
@@ -167,7 +165,7 @@ impl Pass {
         };
         let in_use = connection.use_for_user(&user.name);
         let open = node.admission.requests.account(&user.name).try_hold(1).inspect_err(|busy| {
-            node.admission.turned_away.count(node, &user.name, (&parts.method, &parts.uri), busy);
+            turn_away(node, &user.name, (&parts.method, &parts.uri), busy);
         })?;
         parts.extensions.get::<Entry>().expect("it comes with the pass").open(node, &user.name);
         let is_question = matches!(node.admission.kind(&node.ledger.view(), &parts.uri), Kind::Question(_));
@@ -196,7 +194,7 @@ pub fn check_queue<B>(
         Kind::Sql => node.engine.check_admission(name),
         Kind::Other => Ok(()),
     };
-    admitted.inspect_err(|busy| node.admission.turned_away.count(node, name, (request.method(), request.uri()), busy))
+    admitted.inspect_err(|busy| turn_away(node, name, (request.method(), request.uri()), busy))
 }
 
 /// Waits for the question's turn, which lasts until its reply begins, or a large one has been sent.

@@ -17,11 +17,8 @@ use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use query::Stamp;
 use query_log::Request;
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-const TALLY_PERIOD: Duration = Duration::from_secs(1);
 const IN_DOUBT: &str = "the client left before the reply: the change may or may not have been made";
 const UNRECORDED: &str = "no outcome is recorded: the change may or may not have been made";
 
@@ -184,24 +181,7 @@ impl Sending {
     }
 }
 
-/// Counts each user's requests that are refused on arrival. In a flood, an entry for each would cost more than the answers.
-#[derive(Default)]
-pub struct TurnedAway(Arc<Mutex<BTreeMap<String, u64>>>);
-
-impl TurnedAway {
-    /// A second after the first of them, its entry is written with their number.
-    pub fn count(&self, node: &Node, user: &str, (method, uri): (&Method, &Uri), busy: &Busy) {
-        let mut counts = self.0.lock();
-        if let Some(count) = counts.get_mut(user) {
-            return *count += 1;
-        }
-        counts.insert(user.into(), 1);
-        let request = node.query_log.request(user, name(method, uri));
-        let (counts, user, reason) = (self.0.clone(), user.to_owned(), busy.to_string());
-        tokio::spawn(async move {
-            tokio::time::sleep(TALLY_PERIOD).await;
-            let count = counts.lock().remove(&user).expect("only this task removes it");
-            request.end(Err(format!("{reason} (requests refused on arrival in the last second: {count})")));
-        });
-    }
+/// Counts a request that a busy node refuses on arrival.
+pub fn turn_away(node: &Node, user: &str, (method, uri): (&Method, &Uri), busy: &Busy) {
+    node.query_log.turn_away(user, name(method, uri), busy.to_string());
 }
