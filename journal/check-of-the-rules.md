@@ -73,7 +73,7 @@ Cause: `setup/src/restore.rs:193` lets the backup vouch for that archive. Skippi
 On disks of 64 MiB, statements of 435 random characters filled it in 23 to 59 s, and none was refused. Compressible ones did not. W went on, and `status` said so. When the archive was then lost, one run lacked 4,858 of 39,306 entries,
 all named as losses, and another lacked none.
 
-Cause: `query-log/src/allowance.rs` leaves 256 compressed bytes of each request uncounted. [That was a choice](query-log-copies.md#smaller-choices), but the promise was that no user can fill the share quickly.
+Cause: `query-log/src/allowance.rs` leaves 256 compressed bytes of each request uncounted. [That was a choice](query-log-copies.md#smaller-choices), but the promise was that no user can fill the share quickly. [It is fixed](bugs/short-questions-fill-the-logs-share.md).
 
 ## What held
 

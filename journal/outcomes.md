@@ -23,7 +23,8 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | `resume_after` past the rows; two false marks of `final`; a decimal comma after a no-break space; two misread totals; text that is ordered after `USING` | Open. No fix has been tried | [check-of-the-rules](check-of-the-rules.md) | |
-| A restore with a backup reuses a version; short questions fill the query log's share | Open. No fix has been tried | The same | |
+| A restore with a backup reuses a version | Open. No fix has been tried | The same | |
+| [Short questions filled the query log's share](bugs/short-questions-fill-the-logs-share.md) | Fixed | | `neither_short_questions_nor_their_refusals_fill_the_share` |
 | A rank by a period is answered | Open. A fix is written | The same | |
 
 ### Stalls
