@@ -50,7 +50,7 @@ pub fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn is_separator(character: char) -> bool {
+pub fn is_separator(character: char) -> bool {
     character.is_whitespace() || ",.'\u{2019}_".contains(character)
 }
 
@@ -164,7 +164,7 @@ fn small_fraction(text: &str) -> Option<(String, Notation)> {
     Some(("0".repeat(zeros.into()) + &digits, mark.map_or(Notation::Silent, Notation::Shows)))
 }
 
-fn is_leading_group(text: &str) -> bool {
+pub fn is_leading_group(text: &str) -> bool {
     is_digits(text) && text.len() <= 3 && !text.starts_with('0')
 }
 

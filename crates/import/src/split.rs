@@ -1,7 +1,7 @@
 //! Finds numbers that the commas of a CSV file may have split, as in `50,000`.
 
 use crate::header::{Column, Header, Holds, Shape};
-use crate::number::is_digits;
+use crate::number::{Mark, Notation, Number, ROUNDED, is_digits, is_leading_group, is_separator};
 use crate::table::{Row, Rows};
 
 /// The refusal of a number in `column` that may go on in the next cell.
@@ -14,13 +14,22 @@ pub fn refusal(column: &str, first: &str, second: &str) -> String {
 
 /// What the two cells would have on either side of the comma, without a sign or a fraction.
 fn sides<'a>(first: &'a str, second: &'a str) -> (&'a str, &'a str) {
-    (first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']), second.split(['.', ')']).next().unwrap_or(""))
+    let next = second.split(['.', ')']).next().unwrap_or("");
+    (first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']), next.strip_suffix('-').unwrap_or(next))
 }
 
-/// Whether the comma between two cells of digits could set off thousands.
+/// Whether the comma between two cells could set off thousands.
 pub fn may_be_thousands(first: &str, second: &str) -> bool {
     let (start, next) = sides(first, second);
-    start.len() <= 3 && !start.starts_with('0') && next.len() == 3
+    is_leading_group(start) && next.len() == 3 && is_digits(next)
+}
+
+/// Whether the comma between two cells would be a decimal mark if they were one.
+fn may_be_decimal_mark(first: &str, second: &str) -> bool {
+    matches!(
+        Number::parse(&[first, second].join(",")).map(|number| number.notation),
+        Ok(Notation::Shows(Mark::Comma) | Notation::Ambiguous(Mark::Comma)) | Err(ROUNDED)
+    )
 }
 
 /// Refuses a row in which a number may have been split. But if both halves fit columns of numbers, the file's own reader has
@@ -40,13 +49,15 @@ pub fn check<'a, const N: usize>(
         let Some(place) = header.places[nth].filter(|place| place + 1 < row.cells.len()) else { continue };
         let (first, second) = (row.text(place), row.text(place + 1));
         let (start, next) = sides(first, second);
-        let last_group = start.rsplit(['.', ' ']).next().unwrap_or("");
-        if !is_digits(last_group) || !is_digits(next) {
+        let last_group = start.rsplit(is_separator).next().unwrap_or("");
+        if !is_digits(last_group) || !second.starts_with(|it: char| it.is_ascii_digit()) {
+            continue;
+        }
+        let is_fraction = column.holds == Holds::Amounts && may_be_decimal_mark(first, second);
+        if !is_fraction && !is_digits(next) {
             continue;
         }
         let is_thousands = may_be_thousands(first, second);
-        let is_whole = last_group == start || last_group.len() == 3;
-        let is_fraction = column.holds == Holds::Amounts && is_whole && is_digits(second.trim_end_matches(')'));
         let is_padded = next.len() > 1 && next.starts_with('0');
         let neighbour = header.places.iter().position(|&other| other == Some(place + 1)).map(|nth| columns[nth].holds);
         let is_split = match neighbour {

@@ -192,6 +192,34 @@ fn a_number_that_spills_into_spare_columns_is_refused() {
 }
 
 #[test]
+fn every_spelling_of_a_number_is_refused_if_its_comma_is_bare() {
+    let read = |heading: &str, amount: &str| {
+        let options = ignoring(if heading == "note" { heading } else { "" });
+        books_with(format!("fund,token,amount,{heading}\nYew,GOLD,{amount}"), &options, Some(import::Unit::Tokens))
+    };
+    let separators = ["", " ", ".", "'", "\u{2019}", "_", "\u{a0}", "\u{202f}", "\u{2009}"];
+    let grouped = separators.iter().flat_map(|it| [format!("1{it}699,40"), format!("2{it}001{it}699,400")]);
+    for number in grouped.chain(["1,25E-05", "1,699.40"].map(String::from)) {
+        for amount in ["#", "-#", "\u{2212}#", "+#", "(#)", "#-", "'#"].map(|signed| signed.replace('#', &number)) {
+            read("note", &format!("\"{amount}\"")).expect(&amount);
+            for heading in ["note", "symbol"] {
+                assert_refused(read(heading, &amount).map(|_| &amount), 2, "split at its comma");
+            }
+        }
+    }
+    for amount in ["1,699-", "1,23457E+18"] {
+        assert_refused(read("note", amount), 2, "split at its comma");
+    }
+    for separator in separators {
+        let doubt = read("as_of", &format!("2{separator}001{separator}699,400")).unwrap().as_of_doubt;
+        assert_eq!(doubt.map(|it| it.line), Some(Some(2)), "{separator:?}");
+    }
+    for cells in ["1'699.40,12", "0.125,40", "1.5,400", "17,25-A", "17,2e"] {
+        read("note", cells).expect(cells);
+    }
+}
+
+#[test]
 fn a_column_of_money_or_of_shares_is_not_taken_for_the_amount() {
     for heading in ["Amount ($)", "Balance %", "Amount \u{20ac}", "\u{a3} Balance"] {
         assert_refused(books(format!("fund,token,{heading}\nYew,CASH,9")), 1, "no header row");
