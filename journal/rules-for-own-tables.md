@@ -38,6 +38,8 @@ The stems, the words, the four ways of parting rows and the count of telling dig
 | Drop labelled rows, then test the ends | Of 3, 1, 2 and `Total` 6, the 3 is dropped too | A labelled row that is the sum of all shows that the ends are ordinary |
 | The sum is exact | A spreadsheet rounds each cell as it saves, so 300.76 stands below 100.50 and 200.25 | Half a unit of the last place for each row, and at most one part in 10,000 |
 
+[`drop` takes a row with no label only if it is the only candidate](bugs/drop-took-a-real-row.md).
+
 We first tested the file's very last row, which a footnote below the total would have hidden. Rows with no figures are now passed over.
 
 Totals are looked for before the columns are typed, or `Total` under a column of addresses could not be dropped. `::text` no longer excuses an exact label, since many more columns now have that heading.

@@ -132,8 +132,8 @@ impl Cells {
     }
 
     fn without_totals(mut self, total_row: Option<TotalRow>) -> Result<Self, ImportError> {
-        let found = (total_row != Some(TotalRow::Keep)).then(|| totals::find(&self.columns, &self.lines)).flatten();
-        let Some(totals) = found else { return Ok(self) };
+        let found = (total_row != Some(TotalRow::Keep)).then(|| totals::find(&self.columns, &self.lines));
+        let Some(totals) = found.transpose()?.flatten() else { return Ok(self) };
         total_row.ok_or(totals.refusal)?;
         self.columns = self.columns.into_iter().map(|column| column.without(&totals.rows)).collect();
         let mut is_total = totals.rows.into_iter();

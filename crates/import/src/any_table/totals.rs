@@ -1,7 +1,8 @@
 //! Finds the rows of a user's own table that may add up others, so that a sum would count those twice.
 //!
 //! Two rules find them: an exact label in any row, and a first or last row that is the sum of the others. Either can be met
-//! by chance, so the user says which it is.
+//! by chance, so the user says which it is. That a table has a total does not say where, so a row with no label is left out
+//! only if no other may be one.
 
 use super::column::Written;
 use super::sum::sum;
@@ -34,50 +35,61 @@ pub fn is_label(text: &str) -> bool {
     LABELS.iter().any(|label| same_words(label, text))
 }
 
-/// `lines` has that of each row.
-pub fn find(columns: &[Written], lines: &[u64]) -> Option<Totals> {
+/// `lines` has that of each row. It fails if they cannot be told from ordinary rows.
+pub fn find(columns: &[Written], lines: &[u64]) -> Result<Option<Totals>, ImportError> {
     let mut rows = vec![false; lines.len()];
     for column in columns {
         rows.iter_mut().zip(column.texts()).for_each(|(is_total, text)| *is_total |= is_label(text));
     }
     let adding_up = adding_up(columns, &rows);
     adding_up.iter().for_each(|&(row, _)| rows[row] = true);
-    let mut found = (0..rows.len()).filter(|&row| rows[row]);
-    let first = found.next()?;
-    let what = match adding_up.filter(|&(row, _)| row == first) {
-        Some((_, name)) => format!("is the sum of the others in {name}"),
-        None => "is labelled as a total".into(),
+    let (row, what) = match (adding_up.first(), rows.iter().position(|&is_total| is_total)) {
+        (Some((row, name)), _) => (*row, format!("is the sum of the others in {name}")),
+        (None, Some(row)) => (row, "is labelled as a total".into()),
+        (None, None) => return Ok(None),
     };
-    let named = Vec::from_iter(found.by_ref().take(NAMED_LINES).map(|row| lines[row].to_string())).join(", ");
-    let others = match found.count() {
-        _ if named.is_empty() => named,
-        0 => format!(" The same goes for line {named}."),
-        more => format!(" The same goes for line {named} and {more} more."),
-    };
-    let cells = Vec::from_iter(columns.iter().map(|it| it.text(first)).filter(|it| !it.is_empty())).join(" ");
-    let cause = format!(
-        "the row {} {what}, so a sum could count twice.{others} Have totals left out (--total-row drop), or read as \
-         ordinary rows (--total-row keep)",
-        quoted(&cells)
-    );
-    Some(Totals { refusal: ImportError::at(lines[first], cause), rows })
+    let mut others = (0..rows.len()).filter(|&other| rows[other] && other != row);
+    let mut named = Vec::from_iter(others.by_ref().take(NAMED_LINES).map(|row| lines[row].to_string())).join(", ");
+    if let more @ 1.. = others.count() {
+        named += &format!(" and {more} more");
+    }
+    let cells = Vec::from_iter(columns.iter().map(|it| it.text(row)).filter(|it| !it.is_empty())).join(" ");
+    let refusal = |rest: String| ImportError::at(lines[row], format!("the row {} {what}, {rest}", quoted(&cells)));
+    if !adding_up.is_empty() && !named.is_empty() {
+        return Err(refusal(format!(
+            "but maybe by chance, since there may be a total in line {named}. Label each real total \"Total\", or remove \
+             them all and have the rest read as ordinary rows (--total-row keep)"
+        )));
+    }
+    let others = if named.is_empty() { named } else { format!(" The same goes for line {named}.") };
+    let refusal = refusal(format!(
+        "so a sum could count twice.{others} Have totals left out (--total-row drop), or read as ordinary rows \
+         (--total-row keep)"
+    ));
+    Ok(Some(Totals { refusal, rows }))
 }
 
-/// The last or the first row with figures if it is the sum of the others that are not `labelled`, and a column in which it is.
-fn adding_up(columns: &[Written], labelled: &[bool]) -> Option<(usize, String)> {
+/// Those of the first and the last row with figures that are the sum of the others with no label, each with a column in
+/// which it is.
+fn adding_up(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
     let figures = columns.iter().filter(|it| it.has_figures()).map(|column| Figures::of(column, labelled));
     let figures = Vec::from_iter(figures);
     // A note below the table, or a section's name above it, is no row of figures.
     let has_figure = |row: &usize| figures.iter().any(|it| it.value(*row).is_some());
-    let ends = [Metered((0..labelled.len()).rev()).find(has_figure)?, Metered(0..labelled.len()).find(has_figure)?];
-    let of_row = |row: usize| {
+    let ends = Metered(0..labelled.len()).find(has_figure).zip(Metered((0..labelled.len()).rev()).find(has_figure));
+    let Some((first, last)) = ends else { return Vec::new() };
+    let of_end = |(row, other_end): (usize, usize)| {
         // A year or a fee often equals that of the only other row.
         let fits = |it: &Figures| it.value(row).is_none_or(|value| value == 0.0) || it.terms_of(row).is_some();
         let fits_in_all = figures.iter().all(fits);
-        let is_total = |it: &&Figures| it.terms_of(row).is_some_and(|terms| terms > 1 || fits_in_all);
-        figures.iter().find(is_total).map(|it| (row, it.column.name.clone()))
+        // A term that dwarfs the others is nearly their total.
+        let is_outdone = |it: &Figures| it.is_exact_sum(other_end) && !it.is_exact_sum(row);
+        let is_total =
+            |it: &&Figures| it.terms_of(row).is_some_and(|terms| terms > 1 || fits_in_all) && !is_outdone(it);
+        let name = figures.iter().find(is_total)?.column.name.clone();
+        (!figures.iter().any(|it| it.is_in_a_grand_total(row))).then_some((row, name))
     };
-    ends.into_iter().filter(|&row| !labelled[row]).find_map(of_row)
+    [(first, last), (last, first)].into_iter().filter(|&(row, _)| !labelled[row]).filter_map(of_end).collect()
 }
 
 /// A column of numbers.
@@ -85,35 +97,51 @@ struct Figures<'a> {
     column: &'a Written,
     labelled: &'a [bool],
     /// That of the rows with no label.
+    exact_sum: String,
     sum: f64,
 }
 
 impl<'a> Figures<'a> {
     fn of(column: &'a Written, labelled: &'a [bool]) -> Self {
-        let ordinary = (0..labelled.len()).filter(|&row| !labelled[row]).filter_map(|row| column.figure(row));
-        Self { column, labelled, sum: sum(ordinary).parse().expect("a sum is a number") }
+        let exact_sum = sum((0..labelled.len()).filter(|&row| !labelled[row]).filter_map(|row| column.figure(row)));
+        Self { column, labelled, sum: exact_sum.parse().expect("a sum is a number"), exact_sum }
     }
 
     fn value(&self, row: usize) -> Option<f64> {
         self.column.figure(row)?.parse().ok()
     }
 
-    /// If `row` is the sum of the others: whether one of them makes a difference to it, or two or more do.
+    /// Whether `row` has no label, and is the sum of the others to the last digit.
+    fn is_exact_sum(&self, row: usize) -> bool {
+        self.column.figure(row).filter(|_| !self.labelled[row]).is_some_and(|figure| {
+            let opposite = figure.strip_prefix('-').map_or_else(|| format!("-{figure}"), String::from);
+            sum([&self.exact_sum, &opposite, &opposite].into_iter()).chars().all(|it| matches!(it, '0' | '.'))
+        })
+    }
+
+    /// Whether `row` could show `sum`. A spreadsheet adds in floating point, and may round each cell when it saves it.
+    fn shows(&self, row: usize, sum: f64) -> bool {
+        self.column.figure(row).zip(self.value(row)).is_some_and(|(figure, total)| {
+            let places = figure.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+            let rounded_off = (self.labelled.len() as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
+            (sum - total).abs() <= total.abs() / 1e12 + rounded_off
+        })
+    }
+
+    /// Whether a labelled row is the sum of all, and needs `row` and some other for that.
+    fn is_in_a_grand_total(&self, row: usize) -> bool {
+        self.value(row).is_some_and(|term| {
+            let needs_it = |total| self.shows(total, self.sum) && !self.shows(total, self.sum - term);
+            Metered(0..self.labelled.len()).any(|it| self.labelled[it] && needs_it(it) && !self.shows(it, term))
+        })
+    }
+
+    /// If `row` is the sum of the others: whether one of them is not zero, or two or more.
     fn terms_of(&self, row: usize) -> Option<usize> {
-        let total = self.value(row).filter(|total| total.is_normal())?;
-        // A spreadsheet adds in floating point, and may round each cell when it saves it.
-        let inexact = total.abs() / 1e12;
-        let places = self.column.figure(row)?.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-        let rounded_off = (self.labelled.len() as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
-        let is_near = |a: f64, b: f64, tolerance: f64| (a - b).abs() <= inexact + tolerance;
-        let rows = || Metered(0..self.labelled.len());
-        // Such a total shows that this row is one of its terms.
-        let is_grand_total = |other| self.value(other).is_some_and(|it| is_near(it, self.sum, rounded_off));
-        if !is_near(self.sum - total, total, rounded_off) || rows().any(|it| self.labelled[it] && is_grand_total(it)) {
-            return None;
-        }
-        let others = rows().filter(|&other| other != row && !self.labelled[other]).filter_map(|it| self.value(it));
-        let terms = others.filter(|term| term.abs() > inexact).take(2).count();
-        (terms > 1 || is_near(self.sum - total, total, 0.0)).then_some(terms)
+        let total = self.value(row).filter(|&total| total.is_normal() && self.shows(row, self.sum - total))?;
+        let others = Metered(0..self.labelled.len()).filter(|&other| other != row && !self.labelled[other]);
+        let terms = others.filter_map(|it| self.value(it)).filter(|&term| term != 0.0).take(2).count();
+        // One figure is repeated with no rounding.
+        (terms > 1 || (self.sum - total - total).abs() <= total.abs() / 1e12).then_some(terms)
     }
 }

@@ -207,14 +207,12 @@ fn a_total_is_told_by_an_exact_label_or_by_its_figures() {
         ("Oak,1 Elm,2 Group,3 Unaudited,", &[4]),
         ("Assets, Group,3 Oak,1 Elm,2", &[3]),
         ("Oak,1 Total,99 Elm,5", &[3]),
-        ("Oak,1 Elm,2 Subtotal,3 Yew,4 Subtotal,4 Group,7", &[4, 6, 7]),
         ("Oak,3 Elm,1 Yew,2 Total,6", &[5]),
         ("Total,6 Oak,1 Elm,2 Yew,3", &[2]),
         ("Oak,100.50 Elm,200.25 Sum,300.76", &[4]),
         ("Oak,100.50 Elm,200.25 Sum,300.80", &[]),
         ("Oak,1 Elm,2 Total_Return,4", &[]),
         ("Oak,10 All_Weather,20 Elm,5 Total_assets,35", &[5]),
-        ("Oak,1234.56 Oak_Total,1234.56", &[3]),
         ("Oak,1.0000 Elm,0.9999", &[]),
         ("Oak,100000000000000000000 Elm,3 Yew,-100000000000000000000 Ash,4 Net,7", &[6]),
         ("Oak,18 Total_Return,18 Elm,18", &[]),
@@ -244,6 +242,50 @@ fn a_total_is_told_by_all_its_columns() {
     ] {
         assert_eq!(totals(file), lines, "{file}");
     }
+}
+
+#[test]
+fn a_row_with_no_label_is_dropped_only_if_no_other_may_be_the_total() {
+    for (file, line, others) in [
+        ("no,name,amount ,Consolidated,650 1,A,100 2,B,200 3,C,350", 2, "line 5"),
+        ("name,decimals,amount Consolidated,,600 A,6,100 B,12,150 C,18,350", 2, "line 5"),
+        ("no,name,amount 3,C,350 2,B,200 1,A,100 ,Consolidated,650", 2, "line 5"),
+        ("Fund,Value Oak,1234.56 Oak_Total,1234.56", 2, "line 3"),
+        ("Fund,Value Consolidated,5 Oak,5", 2, "line 3"),
+        ("no,name,amount 1,A,100 2,B,200 ,Subtotal,300 3,C,350", 5, "line 4"),
+        ("Fund,Value Oak,3 Elm,1 Subtotal,4 Yew,2 Subtotal,2", 2, "line 4, 6"),
+        ("Fund,Value Oak,1 Elm,2 Subtotal,3 Yew,4 Subtotal,4 Group,7", 7, "line 4, 6"),
+        ("Fund,Year,Value Oak,,1 Elm,,2 Total,2025,3 Group,2025,3", 5, "line 4"),
+    ] {
+        let read = |total_row| import::any_table(file.replace(' ', "\n").as_bytes(), &Options::default(), total_row);
+        for total_row in [Some(TotalRow::Drop), None] {
+            assert_refused(read(total_row), line, &format!("by chance, since there may be a total in {others}."));
+        }
+        assert_eq!(read(Some(TotalRow::Keep)).unwrap().rows, file.matches(' ').count());
+    }
+}
+
+#[test]
+fn a_labelled_total_shows_its_terms_to_be_ordinary_in_every_column() {
+    assert_eq!(totals("no,name,amount\n,Total,650\n1,A,100\n2,B,200\n3,C,350"), [2]);
+    assert_eq!(totals("no,name,amount\n3,C,350\n2,B,200\n1,A,100\n,Total,650"), [5]);
+}
+
+#[test]
+fn a_total_is_found_however_far_apart_its_terms_are() {
+    for zeros in [3, 11, 12, 13, 24, 76] {
+        let large = format!("1{}", "0".repeat(zeros));
+        for (small, total) in [("5", format!("{}5", &large[..zeros])), ("0.000005", format!("{large}.000005"))] {
+            let [a, b, all] = [("A", &*large), ("B", small), ("All", &total)].map(|(it, n)| format!("{it},{n},2025"));
+            for (rows, line) in [([&a, &b, &all], 4), ([&b, &a, &all], 4), ([&all, &a, &b], 2), ([&all, &b, &a], 2)] {
+                let file = format!("name,amount,year\n{}", rows.map(String::as_str).join("\n"));
+                assert_eq!(totals(&file), [line], "{file}");
+            }
+        }
+    }
+    // A spreadsheet's sum has lost the small term.
+    let large = format!("1{}", "0".repeat(24));
+    assert_eq!(totals(&format!("name,amount,year\nB,5,2025\nA,{large},2025\nAll,1E+24,2025")), [4]);
 }
 
 #[test]
