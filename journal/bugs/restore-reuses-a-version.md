@@ -1,4 +1,4 @@
-# A restore with no backup gave a version's number to other content
+# A restore gave a version's number to other content
 
 **Found by** a review of the known issues, run by a model. It was listed as having no fix.
 
@@ -9,4 +9,7 @@
 **Fix.** They skip in every restore and rehearsal that has no backup which names an archive. That costs nothing but the look of the numbers. W does not wait as it does after a consent,
 since a restore from the archive alone must answer with no source.
 
-**Test.** `a_restore_that_no_backup_vouches_for_skips_versions`.
+**Again, with a backup.** [An independent test](../check-of-the-rules.md) put an older copy back in the archive's own place, and restored it with a backup of the same age. We had let a backup vouch for the place that it names,
+but it shows only that the archive is not older than itself. Nothing can show more, so versions now skip in every restore and rehearsal.
+
+**Test.** `every_restore_skips_versions`.

@@ -1,7 +1,7 @@
 //! The numbers of a registry's versions.
 //!
-//! They count up from 1, and the record gives each one meaning for good. Only where the record is lost too does nobody
-//! know how many versions were: in a restore from a backup or a copy, or after an operator's choice in a conflict. The next
+//! They count up from 1, and the record gives each one meaning for good. Only where the record may be lost or have gone back
+//! does nobody know how many versions were: in any restore, or after an operator's choice in a conflict. The next
 //! number is then that moment in milliseconds since 1970, which is above all that a ledger can have given out.
 //! If the clock is behind an earlier such number, it is added to that instead.
 

@@ -114,7 +114,7 @@ impl Restore {
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
         Copies::of(&old.archive, &old.keys.archive, None, self.accept_older_copy).compare().await?;
         self.check_record(old, &record).await?;
-        self.skip_versions(old, &mut record)?;
+        skip_versions(&mut record)?;
         let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
             &self.layout,
@@ -163,7 +163,7 @@ impl Restore {
         }
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
         let copies = others.unused(None).await?;
-        self.skip_versions(old, &mut record)?;
+        skip_versions(&mut record)?;
         let mut backup = old.backup_of(&record).await?;
         // What is lost may have shown a higher W.
         backup.genesis.awaits_settled_tip |= self.accept_older_copy;
@@ -186,14 +186,6 @@ impl Restore {
         }
         old.archive.note_arrival().await?;
         founding.write(backup, admin, &old.keys)
-    }
-
-    /// A later copy of the archive may have given out more. Only a backup says where the cluster's own copy is.
-    fn skip_versions(&self, old: &Predecessor, record: &mut Record) -> Result<()> {
-        if self.accept_older_copy || old.named_place().is_none() {
-            record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
-        }
-        Ok(())
     }
 
     /// Refuses what the operator cannot have meant, while the old cluster can still be started.
@@ -251,4 +243,10 @@ impl Restore {
         let archive = Archive::open(&location, key.clone())?;
         Ok(Predecessor { location, archive, keys: Keys { wrapping, archive: key }, backup })
     }
+}
+
+/// A later copy of the archive may have given out more, and nothing can show that there was none.
+fn skip_versions(record: &mut Record) -> Result<()> {
+    record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
+    Ok(())
 }

@@ -479,17 +479,23 @@ async fn a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_m
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_that_no_backup_vouches_for_skips_versions() -> Result<()> {
+async fn every_restore_skips_versions() -> Result<()> {
     let it = Archived::new(false).await?;
     let (backup, key) = (it.back_up().await?, it.dir().join("cluster/wrapping.key"));
+    let older = it.dir().join("older");
+    it.tamper(|stored| copy(stored, &older)).await?;
+    it.make_changes().await?;
     it.world.cluster.kill()?;
     let alone = ["--archive", &it.location, "--wrapping-key", text(&key)];
     let rehearsal = [&alone[..], &["--rehearse"]].concat();
-    for (name, from) in [("vouched", &[text(&backup)][..]), ("trial", &rehearsal), ("alone", &alone)] {
+    let backed = [text(&backup), "--rehearse"];
+    for (name, from) in [("drill", &backed[..]), ("heir", &backed[..1]), ("trial", &rehearsal), ("alone", &alone)] {
+        // Nothing shows that the archive has gone back.
+        copy(&older, &it.stored())?;
         let config = setup::Config::load(&it.restore(name, from)?.nodes[0].dir.with_extension("toml"))?;
         let mut state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
         let next = state.decoders.add(ledger::Abi { name: "new".into(), json: "[]".into() });
-        assert_eq!((next.0 > 1 << 40, state.awaits_settled_tip()), (name != "vouched", false), "{name}: {next}");
+        assert_eq!((next.0 > 1 << 40, state.awaits_settled_tip()), (true, false), "{name}: {next}");
     }
     Ok(())
 }
