@@ -2,9 +2,9 @@
 
 Models that had not written the code tested it and reviewed its changed tests. The tests ran on a release build of 08606782, for about a quarter of an hour, so they covered far less than they set out to.
 
-## Finds, all open
+## Finds
 
-Each was shown beside a control that passes. None has an expected-failure test yet. Paths are under `crates/`.
+Each was shown beside a control that passes. [The outcomes](outcomes.md#finds-in-the-fixes) say which are fixed. Paths are under `crates/`.
 
 ### 1. An export's `resume_after` makes a loader skip rows
 

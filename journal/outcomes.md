@@ -22,8 +22,11 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| `resume_after` past the rows; two false marks of `final`; a decimal comma after a no-break space; two misread totals; text that is ordered after `USING` | Open. No fix has been tried | [check-of-the-rules](check-of-the-rules.md) | |
-| A restore with a backup reuses a version | Open. No fix has been tried | The same | |
+| `resume_after` past the rows; two false marks of `final`; text that is ordered after `USING` | Open. No fix has been tried | [check-of-the-rules](check-of-the-rules.md) | |
+| [A decimal comma after an apostrophe or a no-break space](bugs/decimal-comma-after-other-separators.md) | Fixed | | `every_spelling_of_a_number_is_refused_if_its_comma_is_bare` |
+| [`--total-row drop` took a real row](bugs/drop-took-a-real-row.md) | Fixed. Of several possible totals, the user labels the real ones | | `a_row_with_no_label_is_dropped_only_if_no_other_may_be_the_total` |
+| [A total of distant terms was counted twice](bugs/total-of-distant-terms-counted-twice.md) | Fixed | | `a_total_is_found_however_far_apart_its_terms_are` |
+| [A restore with a backup reused a version](bugs/restore-reuses-a-version.md) | Fixed. Versions skip in every restore | | `every_restore_skips_versions` |
 | [Short questions filled the query log's share](bugs/short-questions-fill-the-logs-share.md) | Fixed | | `neither_short_questions_nor_their_refusals_fill_the_share` |
 | A rank by a period is answered | Open. A fix is written | The same | |
 
@@ -54,7 +57,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | logs-outside-the-root-are-left-out, native-coin-is-a-false-token | Fixed. The chains are refused, and existing clusters warn | [bridged-deposits-are-left-out](bugs/bridged-deposits-are-left-out.md) | `a_chain_whose_holdings_would_be_wrong_is_refused_by_name_and_an_unknown_one_needs_consent` |
 | unexplained-token-is-not-compared | Fixed | [uncompared-token-passed-for-agreement](bugs/uncompared-token-passed-for-agreement.md) | `balances_compares_items_and_tokens_with_only_unexplained_events_and_fails_for_any_that_it_cannot` |
 | A passing failure of the archive passes for damage | Fixed. Rot in a pack is mended a minute later | [passing-failure-passed-for-damage](bugs/passing-failure-passed-for-damage.md) | `an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_nor_absent` |
-| restore-reuses-a-version | Fixed | [restore-reuses-a-version](bugs/restore-reuses-a-version.md) | `a_restore_that_no_backup_vouches_for_skips_versions` |
+| restore-reuses-a-version | Fixed | [restore-reuses-a-version](bugs/restore-reuses-a-version.md) | `every_restore_skips_versions` |
 | An original that went back vouches for a stale copy | Fixed | [original-that-went-back-vouched-for-a-copy](bugs/original-that-went-back-vouched-for-a-copy.md) | `an_archive_that_went_back_past_a_copy_does_not_vouch_for_it` |
 | A rehearsal frees another's packs | Not a bug: the loser stops before it reserves or frees | The same | None |
 
