@@ -9,7 +9,7 @@ use crate::{error::invalid, lower::lineage::is_scan_of, type_name};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::{MemTable, cte_worktable::CteWorkTable};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr};
 
@@ -41,6 +41,15 @@ struct Row<'a> {
 impl<'a> Row<'a> {
     fn find(&self, column: &Column) -> Option<Doubt<'a>> {
         self.schema.maybe_index_of_column(column).map(|nth| self.doubts[nth])
+    }
+
+    /// Gives `doubt` to the text that `key` is made of.
+    fn doubt(&mut self, key: &Expr, doubt: Doubt<'a>) {
+        for nth in key.column_refs().into_iter().filter_map(|column| self.schema.maybe_index_of_column(column)) {
+            if !has_own_order(self.schema.field(nth).data_type()) {
+                self.doubts[nth] = self.doubts[nth].or(doubt);
+            }
+        }
     }
 }
 
@@ -95,7 +104,17 @@ impl<'a> Check<'a> {
             let doubts = self.plan(input)?;
             self.outer.push(Row { schema: DFSchema::clone(input.schema()), doubts });
         }
-        let (inputs, schema) = (self.outer.split_off(depth), merge_schema(&plan.inputs()));
+        let (mut inputs, schema) = (self.outer.split_off(depth), merge_schema(&plan.inputs()));
+        // Only `USING`, `NATURAL`, `INTERSECT` and `EXCEPT` have keys here. All but the last make one column of two.
+        if let (LogicalPlan::Join(join), [left, right]) = (plan, &mut inputs[..])
+            && join.join_type != JoinType::LeftAnti
+        {
+            for (of_left, of_right) in &join.on {
+                let doubt = self.value(of_left, left)?.or(self.value(of_right, right)?);
+                left.doubt(of_left, doubt);
+                right.doubt(of_right, doubt);
+            }
+        }
         let given = |column: &Column| inputs.iter().find_map(|input| input.find(column)).flatten();
         let row = &Row { doubts: schema.columns().iter().map(given).collect(), schema };
         let passed = || plan.schema().columns().iter().map(given).collect();

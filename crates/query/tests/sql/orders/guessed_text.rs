@@ -69,6 +69,14 @@ select month from t intersect select month from t order by 1
 select month from t except select desk from t order by 1
 select max(month) from t join t u using (month)
 select max(month) from (select 'x' as month) s full join t using (month)
+select max(month) from (select 'Sep 2025' as month) s join t using (month)
+select max(month) from (select 'Sep 2025' as month) s left join t using (month)
+select max(month) from t right join (select 'Sep 2025' as month) s using (month)
+select month from (select 'Sep 2025' as month) s natural join t order by month
+select max(month) from (select 'x' as month) r full join (select 'y' as month) s using (month) join t using (month)
+select 'Sep 2025' intersect select month from t order by 1
+select desk from t intersect all select month from t order by 1
+select max(b) from (select desk, desk as d from t intersect select desk, month from t) s(a, b)
 select max(u.month) from t left join t u on t.price = u.price
 select max(lower(month)) from t
 select max(month::text) from t
@@ -119,6 +127,9 @@ select price from t where month in ('Sep 2025', 'x') and month like 'S%' and mon
 select price from t where month = any (select month from t) and month <> all (array['x']) order by 1
 select price from t where month = all (array['Sep 2025'])
 select count(*) from t a join t b using (month)
+select max(desk) from (select 'Sep 2025' as month) s join t using (month)
+select max(a) from (select desk, desk as d from t intersect select desk, month from t) s(a, b)
+select desk from t except select month from t order by 1
 select count(*) from t a join t b on a.month = b.month and a.price <= b.price
 select month, sum(price) from t group by month order by 2
 select month, sum(price) from t group by rollup (month) order by grouping(month), 2
