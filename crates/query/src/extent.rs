@@ -95,7 +95,9 @@ impl Extent {
     }
 
     /// The last block in which a later movement is looked for: `until`, or else W. A period has the W of its close.
-    pub async fn horizon(&self, store: &dyn Store, ask: Ask, until: Option<At>) -> Result<Height, QueryError> {
+    ///
+    /// The answer reads that far, so it is no longer final if that is the present W.
+    pub async fn horizon(&mut self, store: &dyn Store, ask: Ask, until: Option<At>) -> Result<Height, QueryError> {
         let view = &self.bound.view;
         let closed = ask.closed_period(view)?.filter(|_| until.is_none());
         let at = until.or(closed.map(|period| At::Block(period.horizon())));
@@ -113,6 +115,7 @@ impl Extent {
                 );
             }
         }
+        self.bound.is_final &= at.is_some();
         match found?.block {
             early if early < self.bound.block => invalid!("`until` is block {early}, which is before the period's end"),
             horizon => Ok(horizon),

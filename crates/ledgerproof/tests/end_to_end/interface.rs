@@ -87,6 +87,21 @@ async fn every_answer_says_whether_it_is_final() -> Result<()> {
         }
     }
 
+    // A row's movement is looked for after `at` too.
+    let rows = format!("fund,date,token,amount\n{fund},2025-12-01,0x{:040},777\n", 1);
+    let rows = world.turn.site.write("transactions.csv", &rows)?;
+    let question = ["reconcile", "--transactions", text(&rows), "--unit=base", "--format=json"];
+    let bounds: [(&[&str], _); 4] = [
+        (&["--at=600"], false),
+        (&["--until=639"], false),
+        (&["--at=600", "--until=620"], true),
+        (&["--period=FY"], true),
+    ];
+    for (bound, is_final) in bounds {
+        let printed = printed(&question, bound).await?;
+        assert!(printed.contains(&format!(r#""final":{is_final}"#)), "{bound:?}: {printed:.2000}");
+    }
+
     for path in ["/v1/holdings", "/v1/holdings/wallets", "/v1/statement", "/v1/movements"] {
         for at in [None, Some(("at", W.to_string()))] {
             let question = [&[("fund", fund.clone()), ("limit", "1".into())], at.as_slice()].concat();

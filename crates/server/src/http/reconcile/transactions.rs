@@ -61,7 +61,7 @@ impl Matched {
     pub async fn new(node: &Node, asked: &Asked<Question>, upload: BooksUpload, memory: &Account) -> Result<Self> {
         let (Asked { question, file: params, policy, matching }, caller) = (asked, &upload.caller);
         let (ask, fund) = (question.ask(caller, None), question.fund.as_deref());
-        let extent = question.extent(node, caller).await?;
+        let mut extent = question.extent(node, caller).await?;
         let terms = matching.terms(node, caller, question, &extent).await?;
         let horizon = extent.horizon(&*node.store, ask, matching.until.as_deref().map(str::parse).transpose()?).await?;
         let end = extent.at.as_ref().map_or(At::Block(extent.bound.block), |edge| edge.at);
