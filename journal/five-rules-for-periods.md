@@ -23,7 +23,8 @@ The check has about 1,240 lines, and [exports' ends](where-an-export-ends.md) 80
 unions and recursion, and evaluating a plain limit at W in any zone. Measures, parts that repeat, "no end", look-backs, rows' numbers and the sampling of formulas are gone.
 
 Of the 109 usual queries that the old tests answered with no limit, 59 now need a limit or `--so-far`. Most filter by a part other than the hour, leave out a period that is not over, or have a default such as
-`coalesce(to_block, 999999999)`. Of the 321 that ask past W, six are now answered, and marked "so far". Those six filter by a row's number, which is a count of rows.
+`coalesce(to_block, 999999999)`. Of the 321 that ask past W, four are now answered, and marked "so far". Those filter by a row's number in the order of blocks, which is a count of rows.
+At first there were six. A review pointed out that a rank by day numbers periods from the data, so a rank by anything but a bare block or time is now a label, which no filter may use.
 
 ## Where the list needed a reading
 

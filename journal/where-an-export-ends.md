@@ -21,5 +21,6 @@ For one range of one table, or tables that are joined on their block, the two ar
 [The check of limits](five-rules-for-periods.md) can already say whether a limit is within W. A limit's end is the earliest W that it would be within, which a binary search finds by the same code, for any plain form.
 That takes about 40 evaluations, so it is a second walk of the plan, which only a file waits for.
 
-`resume_after` is null where the query does not show where its rows stop: under a `LIMIT`, and on an open table that has a window, a filter that is not plain, or a limit from data.
+`resume_after` is given only for plain limits of one value each, and joins on the block. At first it was withheld only under a `LIMIT` and for an open table, on the wrong guess that a closed table's rows reach its limit.
+[They need not](bugs/resume-after-lies-past-the-rows.md). To find the true end of each other form was the alternative. It has no complete rule, and a null costs a loader only a rewrite to a range of blocks.
 A provisional file keeps its bound as `block`, since the hash of that block is what tells its branch.

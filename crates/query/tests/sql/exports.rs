@@ -74,6 +74,9 @@ async fn an_export_names_the_last_block_that_it_reads_and_where_to_resume() {
         ("blocks b left join transfers t on t.block = b.block and t.block < 100", W, Some(99)),
         ("transfers where block <= 100 and token in (select token from approvals)", W, Some(100)),
         ("blocks where block <= 100 union all select * from blocks where block <= 200", 200, Some(100)),
+        ("blocks b left join transfers t using (block) where b.block between 50 and 100", 100, Some(100)),
+        ("transfers where token in (select token from approvals where block between 50 and 100)", W, Some(100)),
+        ("blocks where time::text like '2025-12-24%'", eve, Some(eve)),
         ("transfers where block <= 100 or amount > 5", W, Some(100)),
         ("transfers where block <= (select max(block) - 100 from blocks)", W, None),
         ("transfers where block::text like '1_'", W, None),
@@ -87,6 +90,42 @@ async fn an_export_names_the_last_block_that_it_reads_and_where_to_resume() {
         assert_eq!(count(at(block)).await, count(Ask::default()).await, "{sql}");
     }
     assert_eq!(ends_of(&cluster, "select * from blocks where block <= 100", at(50)).await, (50, Some(50)));
+}
+
+/// Each stops before the end of block 400.
+const SHORT_ROWS: &str = "blocks where block <= (select count(*) from funds) and block <= 400
+blocks where block <= (select min(from_block) from funds) and block <= 400
+blocks where block <= 400 and time < (select time from blocks where block = 400)
+blocks where block <= 400 and block::text < '2'
+blocks where block <= 400 and block <> 400
+blocks where block <= 400 and nullif(block, 400) is not null
+events where (block, tx_index, event_index) <= (400, 0, 0)
+events where (block, tx_index) between (100, 0) and (400, 0)
+(select block, row_number() over (order by block) as n from blocks where block <= 400) b where n <= 100
+(select distinct on (tx_count) * from blocks where block <= 400 order by tx_count, block) b
+blocks where time::date = '2025-12-24' and extract(hour from time) < 9
+blocks where time::text like '2025-12-2_ 00%' and block <= 400
+blocks where block <= (select min(n) from (values (100), (400)) v(n))
+blocks where block in (select n from generate_series(0, 400) s(n) where n <= 100)
+blocks where (block > 300) = false
+blocks where case when block > 300 then false else true end
+blocks b where not exists (select from blocks c where c.block = b.block and c.block > 300)
+blocks b where (select count(*) from blocks c where c.block = b.block and c.block > 300) = 0
+blocks where hash not in (select hash from blocks where block > 300)
+(select block from blocks except select block from blocks where block > 300) b
+blocks b left join blocks c on c.block = b.block and c.block > 300 where c.block is null
+(select block from blocks group by block having count(*) filter (where block > 300) = 0) b";
+
+#[tokio::test]
+async fn an_export_is_for_resuming_only_if_plain_limits_alone_end_its_rows() {
+    let (cluster, mut faults) = (Cluster::new().await, Vec::new());
+    for rows in SHORT_ROWS.lines() {
+        let sql = format!("select * from {rows}");
+        if let (_, Some(block)) = ends_of(&cluster, &sql, Ask::default()).await {
+            faults.push(format!("{rows}: {block}"));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
 }
 
 #[tokio::test]

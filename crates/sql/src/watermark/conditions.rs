@@ -17,6 +17,8 @@ pub(super) struct Limits {
     pub closed: BTreeMap<usize, End>,
     /// It holds only where the first scan's block is the second's.
     pub joined: BTreeSet<(usize, usize)>,
+    /// Some part of it sets a lower limit on these.
+    pub started: BTreeSet<usize>,
 }
 
 impl Limits {
@@ -25,6 +27,7 @@ impl Limits {
             self.closed.entry(scan).or_insert(end).lower_to(end);
         }
         self.joined.extend(other.joined);
+        self.started.extend(other.started);
         self.required.extend(other.required);
         self.required.retain(|scan| !self.closed.contains_key(scan));
         self
@@ -36,6 +39,7 @@ impl Limits {
             required: &self.required | &other.required,
             closed: self.closed.into_iter().filter_map(in_both).collect(),
             joined: &self.joined & &other.joined,
+            started: &self.started | &other.started,
         }
     }
 }
@@ -66,7 +70,8 @@ impl Walk<'_> {
         match self.test(expr, place, scope)? {
             Some(limits) => Ok(limits),
             None => {
-                let required = self.value(expr, scope)?.iter().filter_map(Origin::scan).collect();
+                let required = BTreeSet::from_iter(self.value(expr, scope)?.iter().filter_map(Origin::scan));
+                self.is_cut |= !required.is_empty();
                 Ok(Limits { required, ..Limits::default() })
             }
         }
@@ -79,7 +84,8 @@ impl Walk<'_> {
             Expr::IsTrue(inner) | Expr::IsNotFalse(inner) | Expr::IsFalse(inner) | Expr::IsNotTrue(inner) => {
                 let place = place.negated_if(matches!(expr, Expr::IsFalse(_) | Expr::IsNotTrue(_)));
                 // These can let a row pass whose comparison is unknown.
-                Limits { required: self.condition(inner, place, scope)?.required, ..Limits::default() }
+                let Limits { required, started, .. } = self.condition(inner, place, scope)?;
+                Limits { required, started, ..Limits::default() }
             }
             Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {
                 let (left, right) =
@@ -102,16 +108,22 @@ impl Walk<'_> {
             }
             Expr::InSubquery(test) => {
                 let operand = self.value(&test.expr, scope)?;
+                let (place, first) = (place.negated_if(test.negated), self.scans.len());
                 let items = picked(self.columns(&test.subquery.subquery, &scope.inputs)?.concat());
+                if place.is_negated || !place.is_filter {
+                    self.may_invert(first..self.scans.len());
+                }
                 // `NOT IN` leaves out none of the subquery's rows: it looks the operand up among them, as `IN` does.
                 self.meet(&operand.iter().filter(|it| it.scan().is_none()).cloned().collect(), &items)?;
-                self.compare(&operand, Operator::Eq, &items, place.negated_if(test.negated))?
+                self.compare(&operand, Operator::Eq, &items, place)?
             }
             // `LIKE '2025-03%'` compares the start of the text.
             Expr::Like(like) if let Some(pattern) = text_of(&like.pattern).filter(|_| !like.case_insensitive) => {
                 let length = pattern.chars().take_while(|it| !matches!(it, '%' | '_' | '\\')).count();
                 let [text, prefix] = [&like.expr, &like.pattern].map(|it| left((**it).clone(), lit(length as i64)));
                 let (text, prefix) = (self.value(&text, scope)?, self.value(&prefix, scope)?);
+                let has_more = pattern.chars().skip(length).any(|it| it != '%');
+                self.is_cut |= has_more && text.iter().any(Origin::is_position);
                 self.compare(&text, Operator::Eq, &prefix, place.negated_if(like.negated))?
             }
             _ => return Ok(None),
@@ -143,23 +155,34 @@ impl Walk<'_> {
         for (column, operator, limit) in [(left, operator, right), (right, operator.swap().unwrap_or(operator), left)] {
             for (position, scan) in column.iter().filter_map(|it| it.position().zip(it.scan())) {
                 self.count(limit.len())?;
+                let keeps_null = operator == IsNotDistinctFrom && position.is_padded;
+                let operator = if operator == IsNotDistinctFrom && !keeps_null { Eq } else { operator };
                 let mut ends = Vec::new();
                 for other in limit {
+                    let mut is_plain = false;
                     let reach = match (other, position.form) {
                         (Origin::Written { .. }, Form::Hour) => Reach::Open,
                         (Origin::Written { .. }, _) if excludes && place.is_filter => {
                             Reach::open_if(position.is_bare() || self.is_over(position, other))
                         }
-                        (Origin::Written { .. }, Form::Ordered) => self.reach(position, operator, other)?,
+                        (Origin::Written { items, .. }, Form::Ordered) => {
+                            let reach = self.reach(position, operator, other)?;
+                            let starts = reach == Reach::Open || !matches!(operator, Lt | LtEq | Gt | GtEq);
+                            limits.started.extend(starts.then_some(scan));
+                            // Of several values, a filter may leave only the lowest.
+                            is_plain = items.len() == 1 && !excludes && reach != Reach::Unknown;
+                            reach
+                        }
                         (Origin::Position(other), _) => {
                             let joins =
                                 operator == Eq && limit.len() == 1 && is_row_block(position) && is_row_block(other);
                             limits.joined.extend(other.scan.filter(|_| joins).map(|other| (scan, other)));
-                            self.cut.extend(other.scan.filter(|_| !joins).map(|_| scan));
+                            is_plain = joins && other.scan.is_some();
                             Reach::open_if(self.may_meet(position, other))
                         }
                         _ => Reach::Unknown,
                     };
+                    self.is_cut |= !is_plain;
                     match reach {
                         Reach::Past => return Err(self.past().into()),
                         Reach::Unknown => limits.required.extend([scan]),
@@ -167,7 +190,7 @@ impl Walk<'_> {
                         Reach::Ends | Reach::Open => {}
                     }
                 }
-                if position.is_of_row && ends.len() == limit.len() {
+                if position.is_of_row && !keeps_null && ends.len() == limit.len() {
                     limits.closed.extend(ends.into_iter().reduce(End::later).map(|end| (scan, end)));
                 }
             }

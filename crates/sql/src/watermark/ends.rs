@@ -2,9 +2,10 @@
 
 use super::origins::{Axis, Origin, Position};
 use super::{Horizon, Walk, reach::Reach};
-use datafusion::common::{Result, tree_node::TreeNodeRecursion};
+use datafusion::common::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, Operator};
+use std::ops::Range;
 
 /// No row is past this block, and none is past this time, in milliseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +30,7 @@ impl End {
 pub struct Ends {
     /// Of each table of the chain, and of each call that reads the holdings index.
     pub tables: Vec<End>,
-    /// The earliest that the query names. `None` if its rows may stop short of that, as they do under a `LIMIT`.
+    /// The earliest that the query names. `None` unless only plain limits and joins on the block decide where its rows stop.
     pub first: Option<End>,
 }
 
@@ -44,18 +45,18 @@ pub fn ends(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Resul
     }) {
         tables[scan] = end;
     }
-    let mut is_cut = walk.cut.union(&walk.required).any(|&scan| tables[scan] == End::NONE);
-    plan.apply_with_subqueries(|step| {
-        is_cut |= matches!(step, LogicalPlan::Limit(_));
-        Ok(TreeNodeRecursion::Continue)
-    })?;
     tables.extend(walk.calls.iter().map(|end| end.unwrap_or(End::NONE)));
-    let mut first = walk.first_end.filter(|_| !is_cut);
+    let mut first = walk.first_end.filter(|_| !walk.is_cut && walk.required.is_empty());
     first.iter_mut().for_each(|first| tables.iter().for_each(|&end| first.lower_to(end)));
     Ok(Ends { tables, first })
 }
 
 impl Walk<'_> {
+    /// The query may keep a row because these scans lack one, and a lower limit of theirs then ends its rows.
+    pub(super) fn may_invert(&mut self, scans: Range<usize>) {
+        self.is_cut |= self.started.range(scans).next().is_some();
+    }
+
     /// The end of a limit that is within the watermark, if ends are sought: the earliest watermark that it is within.
     pub(super) fn end(&mut self, position: &Position, operator: Operator, limit: &Origin) -> Result<End> {
         let Some(mut first) = self.first_end else { return Ok(End::NONE) };

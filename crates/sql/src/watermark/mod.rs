@@ -26,11 +26,11 @@ use crate::bind::names::shown;
 use crate::tables::{Kind, series::Series};
 use conditions::{Limits, Place};
 use datafusion::catalog::{cte_worktable::CteWorkTable, default_table_source::source_as_provider};
-use datafusion::common::{Column, DFSchema, JoinType, Result, utils::quote_identifier};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, utils::quote_identifier};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
-use origins::{Axis, Origin, Position, Value, changed, picked};
+use origins::{Axis, Origin, Position, Value, changed, padded, picked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -111,8 +111,10 @@ struct Walk<'a> {
     calls: Vec<Option<End>>,
     /// The first scan's rows matter only where their block is one of the second's.
     joined: BTreeSet<(usize, usize)>,
-    /// The scans whose rows may stop at a block that only the data shows.
-    cut: BTreeSet<usize>,
+    /// The scans that have a lower limit.
+    started: BTreeSet<usize>,
+    /// Something other than a plain limit may stop the rows, at a block that the query does not name.
+    is_cut: bool,
     /// The earliest end of any limit. It is `None` unless ends are sought, which takes time.
     first_end: Option<End>,
     /// The columns of each recursive CTE whose step is being walked.
@@ -122,9 +124,21 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn over(plan: &LogicalPlan, horizon: Horizon, state: &'a SessionState, first_end: Option<End>) -> Result<Self> {
-        let (scans, required, closed, calls, joined, cut, working, origins) = Default::default();
-        let mut walk =
-            Walk { horizon, state, scans, required, closed, calls, joined, cut, first_end, working, origins };
+        let (scans, required, closed, calls, joined, started, is_cut, working, origins) = Default::default();
+        let mut walk = Walk {
+            horizon,
+            state,
+            scans,
+            required,
+            closed,
+            calls,
+            joined,
+            started,
+            is_cut,
+            first_end,
+            working,
+            origins,
+        };
         let results = walk.columns(plan, &[])?;
         walk.show(&results.concat());
         Ok(walk)
@@ -143,6 +157,10 @@ impl<'a> Walk<'a> {
         let own = steps.iter().zip(&inputs).map(|(step, columns)| (step.schema().as_ref(), &columns[..]));
         let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema: merge_schema(&steps) };
         let (width, beneath) = (plan.schema().fields().len(), first..self.scans.len());
+        self.is_cut |= match plan {
+            LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => !beneath.is_empty(),
+            _ => matches!(plan, LogicalPlan::Limit(_)),
+        };
         // Where one row bears on another, a limit further up no longer keeps later blocks out of the answer.
         let mixed = |columns: Vec<Value>| columns.into_iter().map(picked).collect();
         Ok(match plan {
@@ -151,13 +169,13 @@ impl<'a> Walk<'a> {
                 inputs.concat()
             }
             LogicalPlan::Projection(step) => self.values(&step.expr, scope)?,
-            LogicalPlan::Window(step) => {
-                self.cut.extend(beneath);
-                mixed([inputs.concat(), self.values(&step.window_expr, scope)?].concat())
-            }
+            LogicalPlan::Window(step) => mixed([inputs.concat(), self.values(&step.window_expr, scope)?].concat()),
             LogicalPlan::Limit(_) => mixed(inputs.concat()),
             LogicalPlan::Aggregate(step) => {
                 let mut columns = self.keys(grouping_set_to_exprlist(&step.group_expr)?, scope)?;
+                if matches!(step.group_expr[..], [Expr::GroupingSet(_)]) {
+                    columns = padded(columns);
+                }
                 // Grouping sets have one more column, which says which set a row is of.
                 columns.resize(width - step.aggr_expr.len(), vec![Origin::Other]);
                 for total in &step.aggr_expr {
@@ -263,16 +281,25 @@ impl<'a> Walk<'a> {
         let schema = merge_schema(&[&join.left, &join.right]);
         // The sides of a set operation may have the same names.
         let [of_left, of_both] = [beside, within].map(|inputs| Scope { inputs, schema: schema.clone() });
+        let matches_null = join.null_equality == NullEquality::NullEqualsNull;
+        let equals = if matches_null { Operator::IsNotDistinctFrom } else { Operator::Eq };
         for (left, right) in &join.on {
             let (left, right) = (self.value(left, &of_left)?, self.value(right, &of_both)?);
-            self.compare(&left, Operator::Eq, &right, Place::FILTER)
-                .map(|limits| self.note(limits, filtered.clone()))?;
+            self.compare(&left, equals, &right, Place::FILTER).map(|limits| self.note(limits, filtered.clone()))?;
         }
         if let Some(filter) = &join.filter {
-            self.condition(filter, Place::FILTER, &of_both).map(|limits| self.note(limits, filtered))?;
+            self.condition(filter, Place::FILTER, &of_both).map(|limits| self.note(limits, filtered.clone()))?;
+        }
+        match join.join_type {
+            Inner | LeftSemi | RightSemi => {}
+            Full => self.may_invert(first..self.scans.len()),
+            _ => self.may_invert(filtered),
         }
         let mut columns = match join.join_type {
-            Inner | Left | Right | Full => [left, right].concat(),
+            Inner => [left, right].concat(),
+            Left => [left, padded(right)].concat(),
+            Right => [padded(left), right].concat(),
+            Full => padded([left, right].concat()),
             LeftSemi | LeftAnti | LeftMark => left,
             RightSemi | RightAnti | RightMark => right,
         };
@@ -319,6 +346,9 @@ impl<'a> Walk<'a> {
     /// Records what a condition says. It closes only the scans whose rows it removes.
     fn note(&mut self, limits: Limits, filtered: Range<usize>) {
         self.required.extend(limits.required);
+        // One that removes no rows may be negated further up, as in `(block > 300) = false`.
+        self.is_cut |= limits.started.iter().any(|scan| !filtered.contains(scan));
+        self.started.extend(limits.started);
         for (scan, end) in limits.closed.into_iter().filter(|(scan, _)| filtered.contains(scan)) {
             self.closed.entry(scan).or_insert(end).lower_to(end);
         }

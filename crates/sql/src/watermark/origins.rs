@@ -55,6 +55,8 @@ pub(super) struct Position {
     pub form: Form,
     /// Each row has its own, so that to limit it is to limit the scan.
     pub is_of_row: bool,
+    /// An outer join or a grouping set makes rows in which it is NULL. Any block may bear on those.
+    pub is_padded: bool,
     /// It is the `max` of all rows, which "the last 100 blocks" are counted back from.
     pub is_latest: bool,
     /// A number or a date was added or subtracted. That may be a period's end, so only a condition may use the result.
@@ -63,8 +65,17 @@ pub(super) struct Position {
 
 impl Position {
     pub fn of(scan: Option<usize>, axis: Axis) -> Origin {
-        let (steps, is_latest, is_shifted) = Default::default();
-        Origin::Position(Self { scan, axis, steps, form: Form::Ordered, is_of_row: true, is_latest, is_shifted })
+        let (steps, is_padded, is_latest, is_shifted) = Default::default();
+        Origin::Position(Self {
+            scan,
+            axis,
+            steps,
+            form: Form::Ordered,
+            is_of_row: true,
+            is_padded,
+            is_latest,
+            is_shifted,
+        })
     }
 
     /// Whether it is a block or a time as it stands. Two tables' times may need a cast to one unit.
@@ -110,6 +121,11 @@ pub(super) fn changed(mut value: Value, change: impl Fn(&mut Position)) -> Value
 /// The origins of a value that is picked from among several rows or operands.
 pub(super) fn picked(value: Value) -> Value {
     changed(value, |position| position.is_of_row = false)
+}
+
+/// The origins of columns that some rows lack.
+pub(super) fn padded(columns: Vec<Value>) -> Vec<Value> {
+    columns.into_iter().map(|column| changed(column, |position| position.is_padded = true)).collect()
 }
 
 /// The one constant that `value` is, wherever it is not NULL.

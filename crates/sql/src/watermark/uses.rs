@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, WindowFrameBound, WindowFrameUnits, col};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Subquery, WindowFrameBound, WindowFrameUnits, col};
 use std::{rc::Rc, slice};
 
 impl Walk<'_> {
@@ -28,8 +28,8 @@ impl Walk<'_> {
                 vec![Origin::Other]
             }
             Expr::IsNull(inner) | Expr::IsNotNull(inner) => self.value(inner, scope).map(|_| vec![Origin::Other])?,
-            Expr::Exists(test) => self.columns(&test.subquery.subquery, &scope.inputs).map(|_| vec![Origin::Other])?,
-            Expr::ScalarSubquery(rows) => picked(self.columns(&rows.subquery, &scope.inputs)?.concat()),
+            Expr::Exists(test) => self.subquery(&test.subquery, scope).map(|_| vec![Origin::Other])?,
+            Expr::ScalarSubquery(rows) => self.subquery(rows, scope)?,
             // It is planned in another way wherever it is supported.
             Expr::SetComparison(_) => return crate::error::unsupported_subquery(),
             Expr::Case(case) => self.case(case, scope)?,
@@ -41,6 +41,12 @@ impl Walk<'_> {
             _ => self.call(expr, scope)?,
         };
         self.count(value.len()).map(|()| value)
+    }
+
+    fn subquery(&mut self, rows: &Subquery, scope: &Scope) -> Result<Value> {
+        let (first, columns) = (self.scans.len(), self.columns(&rows.subquery, &scope.inputs)?);
+        self.may_invert(first..self.scans.len());
+        Ok(picked(columns.concat()))
     }
 
     pub(super) fn values<'e>(&mut self, all: impl IntoIterator<Item = &'e Expr>, scope: &Scope) -> Result<Vec<Value>> {
@@ -109,6 +115,11 @@ impl Walk<'_> {
         let is_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
         if frame.units == WindowFrameUnits::Range && (is_offset(&frame.start_bound) || is_offset(&frame.end_bound)) {
             self.unlisted(&order.concat());
+        }
+        // To rank by a day or a bucket is to number periods from the data. To rank by a block only counts rows.
+        if ["row_number", "rank", "dense_rank"].contains(&call.fun.name()) {
+            let is_period = |key: &Origin| key.position().is_some_and(|position| !position.is_bare());
+            return Ok(self.label(order.into_iter().flatten().filter(is_period).collect()));
         }
         self.total(call.fun.name(), &params.args, params.filter.as_deref(), scope)
     }

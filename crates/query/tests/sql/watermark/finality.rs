@@ -1,7 +1,7 @@
 //! Which answers are final.
 
 use crate::fixture::*;
-use query::Ask;
+use query::{Ask, Param};
 
 #[tokio::test]
 async fn an_answer_is_final_only_if_all_its_tables_are_closed() {
@@ -35,6 +35,45 @@ async fn an_answer_is_final_only_if_all_its_tables_are_closed() {
             assert_eq!(cluster.ask(sql, ask).await.unwrap()["final"], wanted, "{sql} with {ask:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_test_that_keeps_rows_with_no_block_closes_no_table() {
+    let (cluster, mut faults) = (Cluster::strict().await, Vec::new());
+    let idle = "from funds f left join transfers t on t.recipient = f.wallet";
+    let cases = [
+        (format!("select wallet {idle} where block is not distinct from null"), false),
+        (format!("select wallet {idle} where not null is distinct from block_time"), false),
+        (format!("select wallet {idle} join (values (5), (null)) v(n) on block is not distinct from n"), false),
+        (format!("select wallet {idle} where block is not distinct from (select 5 where false)"), false),
+        (format!("select null::bigint intersect select block {idle}"), false),
+        (format!("select null::bigint except select block {idle}"), false),
+        (
+            "select wallet from transfers right join funds on recipient = wallet where block is not distinct from null"
+                .into(),
+            false,
+        ),
+        (
+            "select wallet from transfers full join funds on recipient = wallet where block is not distinct from null"
+                .into(),
+            false,
+        ),
+        ("select count(*) from transfers group by rollup (block) having block is not distinct from null".into(), false),
+        (format!("select wallet {idle} where block = 5"), true),
+        ("select count(*) from transfers where block is not distinct from 5".into(), true),
+        ("select n from generate_series(0, 9) s(n) except select block from transfers".into(), true),
+    ];
+    for (sql, is_final) in cases {
+        let answer = cluster.ask(&sql, Ask::default()).await.map(|mut answer| answer["final"].take());
+        if answer != Ok(is_final.into()) {
+            faults.push(format!("{sql}: {answer:?}"));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+
+    let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
+    let sql = format!("select wallet {idle} where block is not distinct from $1");
+    assert_eq!(to_json(session.run(&*sql, vec![Param::Null]).await.unwrap()).await.unwrap()["final"], false);
 }
 
 #[tokio::test]

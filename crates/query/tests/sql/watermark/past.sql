@@ -355,3 +355,8 @@ select count(*) filter (where to_char(time, 'Mon YYYY') <> 'Jan 2026') from bloc
 select to_char(time, 'Mon YYYY'), count(*) from blocks group by 1 having to_char(time, 'Mon YYYY') <> 'Jan 2026'
 select count(*) from (select to_char(time, 'Mon YYYY') as m from blocks) b where right(m, 4) <> '2026'
 select count(*) from (select extract(year from time) as y, extract(month from time) as m from blocks) b where y || '-' || m <> '2026-1'
+
+-- Periods that are numbered from the data
+select * from (select block, dense_rank() over (partition by 1 > 0 order by time::date) as n from blocks) t where n - 1 <= 3000
+select * from (select block, rank() over (order by -block desc) as n from blocks) t where n in (5, 3000)
+select * from (select count(*), row_number() over (order by date_trunc('month', block_time)) as n from transfers group by date_trunc('month', block_time)) t where n = 30

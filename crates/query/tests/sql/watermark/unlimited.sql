@@ -65,8 +65,7 @@ select fund from funds where from_block > (select max(block) - 100 from blocks)
 -- A row's number is a count of rows, which no check can tell from a page
 select * from (select block, row_number() over (order by block) as n from blocks) t where n = 3000
 select * from (select block, row_number() over () as n from blocks) t where n = 3000
-select * from (select block, dense_rank() over (partition by 1 > 0 order by time::date) as n from blocks) t where n - 1 <= 3000
-select * from (select block, rank() over (order by -block desc) as n from blocks) t where n in (5, 3000)
+select date_trunc('month', time), dense_rank() over (order by date_trunc('month', time)) from blocks order by 2
 select * from (select block, count(*) over (order by block) as n from blocks) t where n = 3000
 select * from (select block, sum(1) over (order by time) as n from blocks) t where n = 3000
 with a as (select block, row_number() over (order by block) as n from blocks) select count(*) from a, a b where b.n = a.n + 1
