@@ -55,8 +55,7 @@ Added: A3 also holds for `reconcile --transactions`, which agrees, and both veri
 
 ### 7. A rank by a period is answered
 
-Both reviews found that `dense_rank() over (order by time::date)` with a filter is "the first N days", which 0.6.0 refused and the third rule still should. `experiments/rank-by-period/refuse.patch` makes a rank
-by anything but a bare block or time a label, which no filter may use. The 31 tests of the watermark pass with it.
+Both reviews found that `dense_rank() over (order by time::date)` with a filter is "the first N days", which 0.6.0 refused and the third rule still should.
 
 ### 8. Guessed text can still be ordered
 

@@ -22,13 +22,16 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| `resume_after` past the rows; two false marks of `final`; text that is ordered after `USING` | Open. No fix has been tried | [check-of-the-rules](check-of-the-rules.md) | |
+| [`resume_after` lay past an export's rows](bugs/resume-after-lies-past-the-rows.md) | Fixed. Only plain limits give one | [design](where-an-export-ends.md) | `an_export_is_for_resuming_only_if_plain_limits_alone_end_its_rows` |
+| [Answers that read past their end were called final](bugs/final-answers-read-past-their-end.md) | Fixed | | `every_answer_says_whether_it_is_final` |
+| [A comparison with NULL closed a table](bugs/null-closes-a-table.md) | Fixed | | `a_test_that_keeps_rows_with_no_block_closes_no_table` |
+| [Guessed text was ordered after `USING` or `INTERSECT`](bugs/shared-column-orders-guessed-text.md) | Fixed | | `it_is_ordered_in_no_way_until_its_type_is_stated` |
 | [A decimal comma after an apostrophe or a no-break space](bugs/decimal-comma-after-other-separators.md) | Fixed | | `every_spelling_of_a_number_is_refused_if_its_comma_is_bare` |
 | [`--total-row drop` took a real row](bugs/drop-took-a-real-row.md) | Fixed. Of several possible totals, the user labels the real ones | | `a_row_with_no_label_is_dropped_only_if_no_other_may_be_the_total` |
 | [A total of distant terms was counted twice](bugs/total-of-distant-terms-counted-twice.md) | Fixed | | `a_total_is_found_however_far_apart_its_terms_are` |
 | [A restore with a backup reused a version](bugs/restore-reuses-a-version.md) | Fixed. Versions skip in every restore | | `every_restore_skips_versions` |
 | [Short questions filled the query log's share](bugs/short-questions-fill-the-logs-share.md) | Fixed | | `neither_short_questions_nor_their_refusals_fill_the_share` |
-| A rank by a period is answered | Open. A fix is written | The same | |
+| [A filter on a rank by day was answered](bugs/rank-by-period-is-answered.md) | Fixed | [design](five-rules-for-periods.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 
 ### Stalls
 
