@@ -79,6 +79,8 @@ struct Scan {
     alias: String,
     /// It is a call that reads the holdings index.
     is_index: bool,
+    /// It is such a call, and names no end.
+    is_endless: bool,
     /// A call has an alias of the planner's, and the query's is the next above it. That has not come yet.
     awaits_alias: bool,
 }
@@ -108,6 +110,7 @@ struct Walk<'a> {
     required: BTreeSet<usize>,
     closed: BTreeMap<usize, End>,
     /// The end that each call for balances or a statement names, if it names one. No condition on its rows fixes those.
+    /// Nor does one fix the marks of movements, so a call for those counts here once a mark is read.
     calls: Vec<Option<End>>,
     /// The first scan's rows matter only where their block is one of the second's.
     joined: BTreeSet<(usize, usize)>,
@@ -250,6 +253,7 @@ impl<'a> Walk<'a> {
             table: table.into(),
             alias: table.into(),
             is_index,
+            is_endless: is_index && call == Some(None),
             awaits_alias: is_index,
         }));
         self.closed.extend(of_chain.zip(call.flatten()));

@@ -76,6 +76,15 @@ async fn balances_and_movements_are_final_at_a_stated_end() {
             assert_eq!(cluster.ask(&sql, ask).await.unwrap()["final"], wanted, "{sql} with {ask:?}");
         }
     }
+    // The marks of a call with no end describe all blocks through the bound.
+    for columns in ["*", "undecoded", "count(*) filter (where unexplained)", "undecoded_events", "unexplained_events"] {
+        for (end, ask, is_final) in
+            [("null", Ask::default(), false), ("null", at(450), true), ("400", Ask::default(), true)]
+        {
+            let sql = format!("select {columns} from movements('alpha', 10, {end}) where block <= 400");
+            assert_eq!(cluster.ask(&sql, ask).await.unwrap()["final"], is_final, "{sql} with {ask:?}");
+        }
+    }
     let sql = "select * from movements('alpha', 10, 400)";
     assert_eq!(crate::exports::ends_of(&cluster, sql, Ask::default()).await, (400, Some(400)));
 }
