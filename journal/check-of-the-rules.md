@@ -2,9 +2,9 @@
 
 Models that had not written the code tested it and reviewed its changed tests. The tests ran on a release build of 08606782, for about a quarter of an hour, so they covered far less than they set out to.
 
-## Finds, all open
+## Finds
 
-Each was shown beside a control that passes. None has an expected-failure test yet. Paths are under `crates/`.
+Each was shown beside a control that passes. [The outcomes](outcomes.md#finds-in-the-fixes) say which are fixed. Paths are under `crates/`.
 
 ### 1. An export's `resume_after` makes a loader skip rows
 
@@ -55,8 +55,7 @@ Added: A3 also holds for `reconcile --transactions`, which agrees, and both veri
 
 ### 7. A rank by a period is answered
 
-Both reviews found that `dense_rank() over (order by time::date)` with a filter is "the first N days", which 0.6.0 refused and the third rule still should. `experiments/rank-by-period/refuse.patch` makes a rank
-by anything but a bare block or time a label, which no filter may use. The 31 tests of the watermark pass with it.
+Both reviews found that `dense_rank() over (order by time::date)` with a filter is "the first N days", which 0.6.0 refused and the third rule still should.
 
 ### 8. Guessed text can still be ordered
 
@@ -73,7 +72,7 @@ Cause: `setup/src/restore.rs:193` lets the backup vouch for that archive. Skippi
 On disks of 64 MiB, statements of 435 random characters filled it in 23 to 59 s, and none was refused. Compressible ones did not. W went on, and `status` said so. When the archive was then lost, one run lacked 4,858 of 39,306 entries,
 all named as losses, and another lacked none.
 
-Cause: `query-log/src/allowance.rs` leaves 256 compressed bytes of each request uncounted. [That was a choice](query-log-copies.md#smaller-choices), but the promise was that no user can fill the share quickly.
+Cause: `query-log/src/allowance.rs` leaves 256 compressed bytes of each request uncounted. [That was a choice](query-log-copies.md#smaller-choices), but the promise was that no user can fill the share quickly. [It is fixed](bugs/short-questions-fill-the-logs-share.md).
 
 ## What held
 

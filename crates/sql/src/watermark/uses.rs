@@ -7,8 +7,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, WindowFrameBound, WindowFrameUnits, col};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Subquery, WindowFrameBound, WindowFrameUnits, col};
 use std::{rc::Rc, slice};
+
+/// The columns of a call that describe all blocks through its end, whichever block a row is of.
+const MARKS: [&str; 4] = ["undecoded", "unexplained", "undecoded_events", "unexplained_events"];
 
 impl Walk<'_> {
     /// Judges `expr`, and gives its origins.
@@ -16,6 +19,11 @@ impl Walk<'_> {
         let value = match expr {
             Expr::Alias(alias) => return self.value(&alias.expr, scope),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
+                // Beneath the query's alias for a call, the planner passes all its columns on.
+                let is_mark = MARKS.contains(&column.name()) && !self.scans.last().is_some_and(|it| it.awaits_alias);
+                if is_mark && self.scans.iter().any(|scan| scan.is_endless) {
+                    self.calls.push(None);
+                }
                 let found = scope.origins(column);
                 if found.is_none() {
                     self.required.extend(0..self.scans.len());
@@ -28,8 +36,8 @@ impl Walk<'_> {
                 vec![Origin::Other]
             }
             Expr::IsNull(inner) | Expr::IsNotNull(inner) => self.value(inner, scope).map(|_| vec![Origin::Other])?,
-            Expr::Exists(test) => self.columns(&test.subquery.subquery, &scope.inputs).map(|_| vec![Origin::Other])?,
-            Expr::ScalarSubquery(rows) => picked(self.columns(&rows.subquery, &scope.inputs)?.concat()),
+            Expr::Exists(test) => self.subquery(&test.subquery, scope).map(|_| vec![Origin::Other])?,
+            Expr::ScalarSubquery(rows) => self.subquery(rows, scope)?,
             // It is planned in another way wherever it is supported.
             Expr::SetComparison(_) => return crate::error::unsupported_subquery(),
             Expr::Case(case) => self.case(case, scope)?,
@@ -41,6 +49,12 @@ impl Walk<'_> {
             _ => self.call(expr, scope)?,
         };
         self.count(value.len()).map(|()| value)
+    }
+
+    fn subquery(&mut self, rows: &Subquery, scope: &Scope) -> Result<Value> {
+        let (first, columns) = (self.scans.len(), self.columns(&rows.subquery, &scope.inputs)?);
+        self.may_invert(first..self.scans.len());
+        Ok(picked(columns.concat()))
     }
 
     pub(super) fn values<'e>(&mut self, all: impl IntoIterator<Item = &'e Expr>, scope: &Scope) -> Result<Vec<Value>> {
@@ -109,6 +123,11 @@ impl Walk<'_> {
         let is_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
         if frame.units == WindowFrameUnits::Range && (is_offset(&frame.start_bound) || is_offset(&frame.end_bound)) {
             self.unlisted(&order.concat());
+        }
+        // To rank by a day or a bucket is to number periods from the data. To rank by a block only counts rows.
+        if ["row_number", "rank", "dense_rank"].contains(&call.fun.name()) {
+            let is_period = |key: &Origin| key.position().is_some_and(|position| !position.is_bare());
+            return Ok(self.label(order.into_iter().flatten().filter(is_period).collect()));
         }
         self.total(call.fun.name(), &params.args, params.filter.as_deref(), scope)
     }
