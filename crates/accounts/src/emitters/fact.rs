@@ -18,6 +18,42 @@ const TOKEN: u8 = 1;
 const UNDECODED: u8 = 2;
 const FIRST_IRREGULAR: u8 = 3;
 
+impl Sign {
+    /// It is never zero.
+    #[inline]
+    fn number(self) -> u8 {
+        match self {
+            Self::Token => TOKEN,
+            Self::Undecoded => UNDECODED,
+            Self::Irregular(form) => FIRST_IRREGULAR + form as u8,
+        }
+    }
+
+    #[inline]
+    fn numbered(number: u8) -> Self {
+        match number {
+            TOKEN => Self::Token,
+            UNDECODED => Self::Undecoded,
+            _ => Self::Irregular(
+                *Form::ALL.get(usize::from(number.wrapping_sub(FIRST_IRREGULAR))).unwrap_or(&Form::Other),
+            ),
+        }
+    }
+
+    /// In a set of signs.
+    #[inline]
+    pub(super) fn bit(self) -> u8 {
+        const { assert!(FIRST_IRREGULAR as usize + Form::ALL.len() <= 8) };
+        1 << self.number()
+    }
+
+    #[inline]
+    pub(super) fn each_in(set: u8) -> impl Iterator<Item = Self> {
+        let rests = std::iter::successors(Some(set), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| Self::numbered(rest.trailing_zeros() as u8))
+    }
+}
+
 /// 80 bits of a hash of a contract's address, at the top. Stored runs depend on it, so it never changes.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Emitter(pub u128);
@@ -37,12 +73,7 @@ impl Fact {
     #[inline]
     pub fn new(emitter: Emitter, sign: Sign, block: Height) -> Self {
         assert!(block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
-        let sign = match sign {
-            Sign::Token => TOKEN,
-            Sign::Undecoded => UNDECODED,
-            Sign::Irregular(form) => FIRST_IRREGULAR + form as u8,
-        };
-        Self(emitter.0 | u128::from(sign) << BLOCK_BITS | u128::from(block))
+        Self(emitter.0 | u128::from(sign.number()) << BLOCK_BITS | u128::from(block))
     }
 
     #[inline]
@@ -52,13 +83,7 @@ impl Fact {
 
     #[inline]
     pub fn sign(self) -> Sign {
-        match (self.0 >> BLOCK_BITS) as u8 {
-            TOKEN => Sign::Token,
-            UNDECODED => Sign::Undecoded,
-            byte => {
-                Sign::Irregular(*Form::ALL.get(usize::from(byte.wrapping_sub(FIRST_IRREGULAR))).unwrap_or(&Form::Other))
-            }
-        }
+        Sign::numbered((self.0 >> BLOCK_BITS) as u8)
     }
 
     #[inline]
