@@ -35,8 +35,6 @@ const HTTP_NICENESS: i32 = 4;
 const WORKER_BYTES: usize = 1 << 30;
 const SHARES_ALLOWED: usize = 4;
 
-const ACCOUNTS_CACHE_BYTES: u64 = 192 << 20;
-
 /// A disk hangs if one write or sync takes longer.
 const HUNG_DISK: Duration = Duration::from_secs(10);
 
@@ -225,7 +223,7 @@ fn start(
     let mut engine_config = query::Config::new(spill_dir.clone());
     let sums = holdings::SumsConfig { builds: roles.worker, ..Default::default() };
     let holdings_config = holdings::Config { sums, whole_bytes: engine_config.memory_bytes, ..Default::default() };
-    let reading = (ACCOUNTS_CACHE_BYTES, [holdings_config.look_up_silence, holdings_config.scan_silence]);
+    let reading = accounts::ReadConfig::default();
     let accounts =
         accounts::Reader::start(reading, ledger.clone(), store.clone(), locator.clone(), peers.clone(), routes);
     let holdings = Holdings::start(

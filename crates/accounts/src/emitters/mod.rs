@@ -11,7 +11,6 @@ mod seen;
 
 pub use collect::{FactCollector, facts};
 pub use fact::{Emitter, Fact, Sign};
-pub(crate) use first_blocks::keep_earliest;
 pub use known::Emitted;
 pub(crate) use known::Emitters;
 pub use seen::SeenEmitters;

@@ -67,7 +67,7 @@ impl SeenEmitters {
     }
 
     /// Notes `facts`, and gives those that no earlier block is known to have shown.
-    pub(crate) fn sift(&self, family: Family, facts: &[Fact]) -> Vec<Fact> {
+    pub(super) fn sift(&self, family: Family, facts: &[Fact]) -> Vec<Fact> {
         self.table(family).note(facts)
     }
 

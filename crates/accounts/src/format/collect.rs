@@ -4,7 +4,7 @@ use super::entry::{BLOCK_BITS, Body, Entry, Token, WINDOW, Window};
 use super::key::{Key, array};
 use super::kind::{ITEM, Kind, NAMED, TOKEN};
 use super::{Malformed, fingerprint};
-use crate::emitters::{self, Fact, SeenEmitters};
+use crate::emitters::{Fact, FactCollector, SeenEmitters};
 use crate::leg::each_distinct;
 use crate::{Family, Fingerprint, Role, each_leg};
 use corvid::{Address, Span, U256, prefetch, token::Form};
@@ -88,20 +88,16 @@ impl Collector {
             undecoded
                 .add(account, &Body { kind: Kind::UNDECODED, position: leg.position, token, id: zero, amount: zero });
         });
-        self.families.iter_mut().for_each(|family| family.measure(transfers));
+        self.families.iter_mut().for_each(|family| family.measure(transfers, [row_ids, other_ids]));
     }
 
     /// A batch of balances, and one of undecoded events. Only signed blocks may come with `seen`.
     pub fn finish(self, span: Span, seen: Option<&SeenEmitters>) -> [Batch; 2] {
-        self.families.map(|Dealer { family, fingerprint, open, full: mut chunks, mut facts }| {
+        self.families.map(|Dealer { family, fingerprint, open, full: mut chunks, facts }| {
             let open = (0..).zip(*open).filter(|(_, open)| open.len > 0);
             chunks.extend(open.map(|(partition, open)| Chunk { partition, bytes: open.bytes[..open.len].to_vec() }));
             chunks.sort_by_key(|chunk| chunk.partition);
-            if let Some(seen) = seen {
-                facts = seen.sift(family, &facts);
-            }
-            emitters::keep_earliest(&mut facts);
-            facts.shrink_to_fit();
+            let facts = facts.finish(&self.contracts, seen);
             Batch { family, span, fingerprint, contracts: self.contracts.version(), chunks, facts }
         })
     }
@@ -113,7 +109,7 @@ struct Dealer {
     fingerprint: Fingerprint,
     open: Box<[Open; 1 << PARTITION_BITS]>,
     full: Vec<Chunk>,
-    facts: Vec<Fact>,
+    facts: FactCollector,
 }
 
 /// A chunk whose first `len` bytes are written.
@@ -126,10 +122,10 @@ struct Open {
 impl Dealer {
     fn new(family: Family) -> Self {
         let open = Box::new(std::array::from_fn(|_| Open::default()));
-        Self { family, fingerprint: Fingerprint::default(), open, full: Vec::new(), facts: Vec::new() }
+        Self { family, fingerprint: Fingerprint::default(), open, full: Vec::new(), facts: FactCollector::new(family) }
     }
 
-    fn measure(&mut self, transfers: &Transfers) {
+    fn measure(&mut self, transfers: &Transfers, ids: [&[u32]; 2]) {
         let mut sum = self.fingerprint;
         each_leg(
             transfers,
@@ -138,7 +134,7 @@ impl Dealer {
             |account, leg| sum += fingerprint(account, leg),
         );
         self.fingerprint = sum;
-        self.facts.extend(emitters::facts(transfers, self.family, None));
+        self.facts.add(transfers, ids);
     }
 
     #[inline(always)]

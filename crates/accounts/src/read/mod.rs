@@ -121,6 +121,7 @@ impl Accounts {
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReadConfig {
+    /// Half of it is for the tip, and is used only as far as the tip is busy.
     pub cache_bytes: u64,
     /// How long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
     pub silence: [Duration; 2],
@@ -133,17 +134,11 @@ pub struct ReadConfig {
 impl Default for ReadConfig {
     fn default() -> Self {
         Self {
-            cache_bytes: 192 << 20,
+            cache_bytes: 256 << 20,
             silence: [120, 1500].map(Duration::from_millis),
             long_scan_pages: 2048,
             patience: Duration::from_secs(5),
         }
-    }
-}
-
-impl From<(u64, [Duration; 2])> for ReadConfig {
-    fn from((cache_bytes, silence): (u64, [Duration; 2])) -> Self {
-        Self { cache_bytes, silence, ..Self::default() }
     }
 }
 
@@ -168,26 +163,26 @@ pub(crate) struct Parts {
 impl Reader {
     /// Starts on the current runtime.
     pub fn start(
-        config: impl Into<ReadConfig>,
+        config: ReadConfig,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
         locator: Arc<Locator>,
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let ReadConfig { cache_bytes, silence, long_scan_pages, patience } = config.into();
+        let ReadConfig { cache_bytes, silence, long_scan_pages, patience } = config;
         let share = |percent: u64| cache_bytes / 100 * percent;
-        let small = Arc::new(SmallFiles::new(store.clone(), share(10)));
+        let small = Arc::new(SmallFiles::new(store.clone(), share(8)));
         let parts = Arc::new(Parts {
             remote: Remote::new(ledger, peers, silence),
             locator,
-            files: Arc::new(Files::new(store.clone(), share(25))),
+            files: Arc::new(Files::new(store.clone(), share(20))),
             small_files: (small.clone(), Arc::new(Files::new(small, share(2)))),
             turns: Turns::new(),
-            recent: Recent::new(store.clone(), share(45)),
+            recent: Recent::new(store.clone(), share(55)),
             scanner: Scanner::new(store, share(5), long_scan_pages),
             patience,
-            memos: Memos::new(share(8)),
+            memos: Memos::new(share(5)),
             emitters: Emitters::new(share(5)),
         });
         runs::serve(&parts, routes);

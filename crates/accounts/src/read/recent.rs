@@ -18,8 +18,11 @@ use std::sync::Arc;
 use store::{Cache, Store};
 
 /// About what an event's legs and facts take here, and a segment beside its events.
-const EVENT_BYTES: u64 = 128;
+const EVENT_BYTES: u64 = 160;
 const SEGMENT_BYTES: u64 = 1024;
+
+/// What the allocator takes for a slice beside its bytes.
+const ALLOCATION_BYTES: usize = 40;
 
 /// A segment of history is small if it has no more events. Any of the tip's is.
 const SMALL_EVENTS: u64 = 32 << 10;
@@ -28,6 +31,9 @@ const SMALL_EVENTS: u64 = 32 << 10;
 const MOST_SEGMENTS: usize = 1024;
 
 const LOADS_AT_ONCE: usize = 16;
+
+/// Accounts are sought by bisection if a segment has so many times more, and else in one pass.
+const SPARSE: usize = 32;
 
 /// So many searches are made on the caller's thread.
 const FEW_SEARCHES: usize = 4096;
@@ -62,22 +68,35 @@ impl OfFamily {
     }
 
     fn bytes(&self) -> usize {
-        let slices = size_of_val(&*self.slices) + self.slices.iter().map(Slice::bytes).sum::<usize>();
+        let slices =
+            size_of_val(&*self.slices) + self.slices.iter().map(|it| ALLOCATION_BYTES + it.bytes()).sum::<usize>();
         size_of_val(&*self.accounts) + slices + size_of_val(&*self.facts)
     }
 
-    /// The slice of each of `wanted`, which are in rising order, with its place. It costs by the shorter list.
+    /// The slice of each of `wanted`, which are in rising order, with its place.
     fn find(&self, wanted: &[Address]) -> Slices {
-        let pair = |place: usize, own: usize| (place as u32, self.slices[own].clone());
-        if wanted.len() < self.accounts.len() {
-            (0..)
-                .zip(wanted)
-                .filter_map(|(place, it)| Some(pair(place, self.accounts.binary_search(it).ok()?)))
-                .collect()
-        } else {
-            (0..).zip(&self.accounts).filter_map(|(own, it)| Some(pair(wanted.binary_search(it).ok()?, own))).collect()
+        let (mut found, mut rest) = (Vec::new(), &self.accounts[..]);
+        let is_sparse = wanted.len() * SPARSE < rest.len();
+        for (place, account) in (0..).zip(wanted) {
+            let is_lower = |other: &Address| as_number(other) < as_number(account);
+            rest = &rest[if is_sparse {
+                rest.partition_point(is_lower)
+            } else {
+                rest.iter().take_while(|it| is_lower(it)).count()
+            }..];
+            if rest.first() == Some(account) {
+                found.push((place, self.slices[self.accounts.len() - rest.len()].clone()));
+            }
         }
+        found
     }
+}
+
+/// It has the address's order, and is compared in registers.
+#[inline(always)]
+fn as_number(address: &Address) -> (u64, u128) {
+    let [high, low] = [&address[..8], &address[4..]];
+    (u64::from_be_bytes(high.try_into().expect("8 bytes")), u128::from_be_bytes(low.try_into().expect("16 bytes")))
 }
 
 impl Listing {
