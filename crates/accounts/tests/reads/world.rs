@@ -248,6 +248,10 @@ impl World {
 
     /// Lists a run of each family in use over `cover`, which may cut segments. Gives that of balances.
     pub async fn index(&self, cover: &[Span], shard_bits: u8, seen: Option<&SeenEmitters>) -> RunId {
+        // So each run needs more of the dictionary than earlier views have.
+        let blocks = &self.blocks[cover[0].start as usize..cover[0].end as usize];
+        let contracts = blocks.iter().flat_map(contracts_of).filter(|contract| contract[0] % 4 > 0);
+        self.ledger.apply(Command::AddContracts(contracts.collect())).unwrap();
         let (view, mut batches, mut measured) = (self.view(), [vec![], vec![]], [vec![], vec![]]);
         let collect = async |span, seen| {
             let mut collector = Collector::new(&view.contracts, view.decoders.active);
