@@ -14,7 +14,7 @@ use itertools::Itertools;
 use ledger::{DecoderVersion, Segment, State};
 use locator::{Spans, overlap};
 use segment::Transfers;
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 use store::{Cache, Store};
 
 /// About what an event's legs and facts take here, and a segment beside its events.
@@ -74,29 +74,42 @@ impl OfFamily {
     }
 
     /// The slice of each of `wanted`, which are in rising order, with its place.
-    fn find(&self, wanted: &[Address]) -> Slices {
-        let (mut found, mut rest) = (Vec::new(), &self.accounts[..]);
-        let is_sparse = wanted.len() * SPARSE < rest.len();
-        for (place, account) in (0..).zip(wanted) {
-            let is_lower = |other: &Address| as_number(other) < as_number(account);
-            rest = &rest[if is_sparse {
-                rest.partition_point(is_lower)
-            } else {
-                rest.iter().take_while(|it| is_lower(it)).count()
-            }..];
-            if rest.first() == Some(account) {
-                found.push((place, self.slices[self.accounts.len() - rest.len()].clone()));
-            }
+    fn find(&self, wanted: &[Address], sieve: &LazyCell<Sieve, impl FnOnce() -> Sieve>) -> Slices {
+        let pair = |place: usize, own: usize| (place as u32, self.slices[own].clone());
+        if wanted.len() * SPARSE < self.accounts.len() {
+            let found = wanted.iter().map(|account| self.accounts.binary_search(account).ok());
+            return found.enumerate().filter_map(|(place, own)| Some(pair(place, own?))).collect();
         }
-        found
+        let sieve: &Sieve = sieve;
+        let passing = self.accounts.iter().enumerate().filter(|(_, account)| sieve.may_have(account));
+        passing.filter_map(|(own, account)| Some(pair(wanted.binary_search(account).ok()?, own))).collect()
     }
 }
 
-/// It has the address's order, and is compared in registers.
-#[inline(always)]
-fn as_number(address: &Address) -> (u64, u128) {
-    let [high, low] = [&address[..8], &address[4..]];
-    (u64::from_be_bytes(high.try_into().expect("8 bytes")), u128::from_be_bytes(low.try_into().expect("16 bytes")))
+/// A bit for each value of an address's last bits. It passes one in about 64 of the others, and uneven ones cost only time.
+struct Sieve(Vec<u64>);
+
+impl Sieve {
+    fn of(accounts: &[Address]) -> Self {
+        let mut sieve = Self(vec![0; accounts.len().next_power_of_two()]);
+        for account in accounts {
+            let (word, bit) = sieve.place(account);
+            sieve.0[word] |= bit;
+        }
+        sieve
+    }
+
+    #[inline(always)]
+    fn place(&self, account: &Address) -> (usize, u64) {
+        let bits = u32::from_be_bytes(*account.last_chunk().expect("4 of 20 bytes")) as usize;
+        ((bits >> 6) & (self.0.len() - 1), 1 << (bits & 63))
+    }
+
+    #[inline(always)]
+    fn may_have(&self, account: &Address) -> bool {
+        let (word, bit) = self.place(account);
+        self.0[word] & bit != 0
+    }
 }
 
 impl Listing {
@@ -241,8 +254,9 @@ impl Parts {
         let (listings, accounts) = (self.recent.get(view, family, pieces).await?, accounts.clone());
         let is_few = accounts.addresses.len() * listings.len() <= FEW_SEARCHES;
         let find = move || {
+            let sieve = LazyCell::new(|| Sieve::of(&accounts.addresses));
             let of = |(own, listing): &(Span, Arc<Listing>)| {
-                let slices = listing.of(family).find(&accounts.addresses);
+                let slices = listing.of(family).find(&accounts.addresses, &sieve);
                 if overlap(listing.span, span) == *own {
                     Ok(slices)
                 } else {
