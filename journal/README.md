@@ -127,6 +127,7 @@ found it, its cause, the fix and the wrong guesses.
 - [fixed-cost-of-a-question](fixed-cost-of-a-question.md): fewer calls to confirm a view, and two ideas that failed
 - [encoded-aggregates](encoded-aggregates.md): sums on runs, IDs and 128-bit amounts
 - [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
+- [account-reads](account-reads.md): the tip without index files, one rule for long scans, and emitters without keepers
 - [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator
 - [slow-nodes](slow-nodes.md): going round a node that is slow but alive
 - [five-rules-for-periods](five-rules-for-periods.md): a complete list for open tables, `--so-far`, and the mark `final`
