@@ -20,4 +20,4 @@ pub use leg::{Leg, Role, Total, each_leg};
 pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want};
 pub use runs::Config as UpkeepConfig;
 pub use token_range::TokenRange;
-pub use upkeep::{Upkeep, backlog, upkeep_config};
+pub use upkeep::{Upkeep, backlog, unindexed_events, upkeep_config};

@@ -46,6 +46,11 @@ pub fn backlog(view: &State) -> u64 {
     runs::backlog::<Upkeep>(view, &MERGES)
 }
 
+/// See [`runs::unindexed_events`].
+pub fn unindexed_events(view: &State) -> u64 {
+    runs::unindexed_events::<Upkeep>(view)
+}
+
 pub struct Upkeep {
     runs: runs::Upkeep<Self>,
     ledger: Arc<dyn Ledger>,
@@ -141,11 +146,16 @@ impl runs::Batch<Family> for Batch {
     }
 
     fn is_usable(&self, view: &State) -> bool {
-        let is_provable = |segment: &Arc<Segment>| match self.measured {
-            Some(measured) => measured.segment == segment.span() && measured.generation == view.index_generation,
-            None => self.legs.span.covers(segment.span()) && segment.fingerprint(self.legs.family).is_some(),
+        let format::Batch { family, span, fingerprint, contracts, .. } = self.legs;
+        let mut segments = view.log.segments_in(span);
+        let is_provable = match self.measured {
+            Some(it) => it.generation == view.index_generation && segments.all(|own| own.span() == it.segment),
+            None => {
+                segments.map(|it| it.fingerprint(family).filter(|_| span.covers(it.span()))).sum::<Option<_>>()
+                    == Some(fingerprint)
+            }
         };
-        view.contracts.includes(self.legs.contracts) && view.log.segments_in(self.legs.span).all(is_provable)
+        is_provable && view.contracts.includes(contracts)
     }
 }
 
@@ -186,6 +196,10 @@ impl runs::Index for Upkeep {
         matches!(family, Family::Undecoded(it) if it >= view.decoders.active && !segment.decodings.contains_key(&it))
     }
 
+    fn was_offered(family: Family, segment: &Segment) -> bool {
+        segment.fingerprint(family).is_some()
+    }
+
     async fn read(
         &self,
         view: &State,
@@ -200,6 +214,11 @@ impl runs::Index for Upkeep {
             for batch in self.measure(view, segment, span, version).await? {
                 if let Some(nth) = lacking.iter().position(|&it| it == batch.legs.family) {
                     lacking.remove(nth);
+                    // The ledger would refuse the whole run, with its other segments.
+                    let whole = batch.measured.iter().flat_map(|it| [it.inside, it.outside]).sum();
+                    if segment.fingerprint(batch.legs.family).is_some_and(|known| known != whole) {
+                        return Err(Error::Unbalanced(segment.span()));
+                    }
                     batches.push(batch);
                 }
             }

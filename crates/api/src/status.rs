@@ -60,8 +60,11 @@ pub struct Status {
     pub stored_bytes: u64,
     /// Ranges that are pending or leased.
     pub ranges_left: usize,
-    /// Pieces of background work that the holdings index and the locator still owe.
+    /// Pieces of background work that the indexes and funds' stored sums still owe.
     pub index_backlog: u64,
+    /// The settled events that the index by account has yet to cover.
+    #[serde(default)]
+    pub unindexed_events: u64,
     /// Commits that were refused because their lease had ended.
     pub fenced_commits: u64,
     pub funds_version: u64,

@@ -79,6 +79,13 @@ fn summary(status: &Status) -> Vec<String> {
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
         format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
     ]);
+    if status.index_backlog > 0 && status.unindexed_events > 0 {
+        let done = 100 - (status.unindexed_events * 100).div_ceil(status.stored_events.max(status.unindexed_events));
+        lines.push(format!(
+            "Building     the index by account, {done}% done, {} events left",
+            HumanCount(status.unindexed_events)
+        ));
+    }
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));
     lines.extend(status.problems.iter().map(|problem| format!("Problem      {problem}")));

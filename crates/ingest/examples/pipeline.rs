@@ -1,6 +1,7 @@
 //! Times one node's backfill from a simulated chain in the same process, with the ledger and the store in memory.
 //!
-//! It parts the CPU of fetching from that of sealing, and shows how busy the workers were. Linux only.
+//! It parts the CPU of fetching from that of sealing, and shows how busy the workers were. Then it times a new
+//! decoder, and building the index by account from the stored events, as after an upgrade. Linux only.
 
 use clap::Parser;
 use corvid_sim::{Profile, Simulator};
@@ -93,6 +94,10 @@ fn backfill_cpu() -> anyhow::Result<Duration> {
     Ok(Duration::from_nanos(nanos))
 }
 
+fn process_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+}
+
 async fn until(ledger: &LocalLedger, holds: impl Fn(&State) -> bool) -> View {
     let mut view = ledger.view();
     while !holds(&view) {
@@ -118,13 +123,14 @@ async fn main() -> anyhow::Result<()> {
     let parts = Parts::new(config, ledger.clone(), store::MemoryStore::new(ledger.clone()))?;
     let meter = Arc::<Mutex<Spent>>::default();
     let sizes = Sizes { range_events, least_range_events, range_blocks, ..parts.sizes };
-    let ingest = Ingest::new(Parts { cpu: Arc::new(Metered(parts.cpu, meter.clone())), sizes, ..parts });
+    let accounts = Some(accounts::Upkeep::start(accounts::upkeep_config(workers), ledger.clone(), parts.store.clone()));
+    let ingest = Ingest::new(Parts { cpu: Arc::new(Metered(parts.cpu, meter.clone())), sizes, accounts, ..parts });
 
     let started = Instant::now();
     ingest.tasks().into_iter().for_each(|task| drop(tokio::spawn(task)));
     let view = until(&ledger, |view| view.log.watermark_end() >= blocks).await;
     let (seconds, all, spent) = (started.elapsed().as_secs_f64(), backfill_cpu()?, *meter.lock());
-    let each = |cpu: Duration| cpu.as_nanos() / u128::from(view.log.stored_events);
+    let each = |cpu: Duration| cpu.as_nanos() / u128::from(events);
     println!(
         "{seconds:.2} s, first seal at {:.0?}, workers {:.0}% busy, {} segments, {:.1} B/event; \
          ns/event: sealing {}, fetching {}, sockets {}",
@@ -136,6 +142,19 @@ async fn main() -> anyhow::Result<()> {
         each(spent.fetching),
         each(all.saturating_sub(spent.sealing + spent.fetching)),
     );
+
+    let is_indexed = |view: &State| accounts::unindexed_events(view) == 0;
+    let runs = until(&ledger, is_indexed).await.accounts.of(accounts::Family::Balances).by_id.len();
+    println!("{runs} runs covered it {:.2} s later", started.elapsed().as_secs_f64() - seconds);
+    let view = until(&ledger, |view| accounts::backlog(view) == 0).await;
+    println!("they were merged {:.2} s later", started.elapsed().as_secs_f64() - seconds);
+
+    let (started, before) = (Instant::now(), process_cpu());
+    for segment in view.log.segments.values() {
+        ledger.apply(Command::DiscardIndex { span: segment.span(), file: Some(segment.events) })?;
+    }
+    until(&ledger, is_indexed).await;
+    println!("the index was built again in {:.2?}, at {} ns/event", started.elapsed(), each(process_cpu() - before));
 
     let ((name, json), started) = (sim.abis().remove(0), Instant::now());
     ledger.apply(Command::AddAbi(Abi { name, json: json.into() }))?;

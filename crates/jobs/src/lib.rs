@@ -1,4 +1,4 @@
-//! Maintenance jobs: work that nobody asks for, such as compaction, rollups, merges and repair.
+//! Maintenance jobs: work that nobody asks for, such as compaction, merges and repair.
 //!
 //! Nothing hands jobs out. Each node works out from its own view what is due, and keeps the jobs that `assignment` gives
 //! it. A [`Runner`] does those a few at a time, each under a lease ([`leased`]). What a node leaves undone is still due in

@@ -51,7 +51,7 @@ counter!(
     TokensVersion
 );
 counter!(
-    /// How often part of the holdings index has been discarded. What was worked out from an earlier generation may be wrong.
+    /// How often part of an index has been discarded. What was worked out from an earlier generation may be wrong.
     IndexGeneration
 );
 

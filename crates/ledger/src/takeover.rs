@@ -62,15 +62,17 @@ impl State {
         }
     }
 
-    /// Blocks that the active version's runs lack are read from their events under either, and do not count.
+    /// During a backfill the active version's runs are behind too, and the new one's need do no better.
     fn is_counted(&self, decoder: DecoderVersion) -> bool {
         if !self.rules.indexes_by_account() {
             return self.is_recounted(decoder, UNCOUNTED_EVENTS);
         }
-        let [active, new] = [self.decoders.active, decoder].map(|it| self.accounts.of(Family::Undecoded(it)));
-        let lacking = new.uncovered(Span::new(0, self.log.watermark_end())).flat_map(|hole| self.log.segments_in(hole));
-        let mut uncounted = lacking.filter(|it| !active.is_uncovered(it.span())).map(|it| it.summary.stored_events);
-        uncounted.try_fold(UNCOUNTED_EVENTS, u64::checked_sub).is_some()
+        let lacking = |version| {
+            let holes = self.accounts.of(Family::Undecoded(version)).uncovered(Span::new(0, self.log.watermark_end()));
+            holes.flat_map(|hole| self.log.segments_in(hole)).map(|it| it.summary.stored_events)
+        };
+        let allowed = UNCOUNTED_EVENTS + lacking(self.decoders.active).sum::<u64>();
+        lacking(decoder).try_fold(allowed, u64::checked_sub).is_some()
     }
 
     /// Drops the next few outcome files of versions before the active one. A question that names one decodes as it reads.

@@ -1,4 +1,4 @@
-//! Which nodes background work can fall to. Ingest, the holdings index and the locator all choose among these.
+//! Which nodes background work can fall to. Ingest and the indexes all choose among these.
 
 use crate::{FileId, Node, NodeName, State};
 

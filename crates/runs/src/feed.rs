@@ -1,7 +1,7 @@
 //! Reads from the stored events what is in nobody's memory: after a crash, a loss, a discard or an upgrade.
 
 use crate::schedule::{self, awaits_compaction, is_backfilling};
-use crate::{Index, LONGEST_REST, REST_FACTOR, Upkeep};
+use crate::{Error, Index, LONGEST_REST, REST_FACTOR, Upkeep};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream};
 use jobs::Stalls;
@@ -47,10 +47,14 @@ impl<I: Index> Upkeep<I> {
             self.intake.set_fed(!mine.is_empty());
             let read = |(span, (segment, families))| self.feed(index, &view, segment, span, families).boxed();
             let reads = Vec::from_iter(mine.into_iter().map(read));
-            let fed: Vec<bool> = stream::iter(reads).buffer_unordered(self.config.threads + 1).collect().boxed().await;
+            let results: Vec<_> = stream::iter(reads).buffer_unordered(self.config.threads + 1).collect().boxed().await;
             self.intake.set_fed(is_more);
             drop(view);
-            if fed.contains(&false) {
+            let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+            let lasting = errors.iter().find(|error| matches!(error, Error::Unbalanced(_)));
+            self.ledger.vitals().set_problem(I::NAME, lasting.map(|error| format!("{error}: run `ledgerproof check`")));
+            if let Some(error) = lasting.or(errors.first()) {
+                self.report("read a segment", error);
                 sleep(LONGEST_REST).await;
             } else if !is_more {
                 self.rest(if is_busy { LONGEST_REST / 4 / REST_FACTOR } else { Duration::ZERO } + looked_for).await;
@@ -71,9 +75,8 @@ impl<I: Index> Upkeep<I> {
         let (workers, families, old) = (&Vec::from_iter(view.workers()), I::families(view), &feed.old);
         let due = |family, blocks| {
             let is_due = move |&(segment, span): &(&Arc<Segment>, Span)| {
-                (is_over && !awaits_compaction(view, segment))
-                    || self.config.patience.is_zero()
-                    || is_settled(old, span)
+                let is_overdue = || self.config.patience.is_zero() || is_settled(old, span);
+                ((is_over || !I::was_offered(family, segment)) && !awaits_compaction(view, segment)) || is_overdue()
             };
             let due = schedule::unindexed::<I>(view, family, blocks).filter(is_due);
             due.filter_map(move |(segment, span)| Some((schedule::indexer(view, workers, segment)?, segment, span)))
@@ -107,9 +110,17 @@ impl<I: Index> Upkeep<I> {
         mine
     }
 
-    async fn feed(&self, index: &I, view: &State, segment: &Segment, span: Span, families: Vec<I::Family>) -> bool {
+    async fn feed(
+        &self,
+        index: &I,
+        view: &State,
+        segment: &Segment,
+        span: Span,
+        families: Vec<I::Family>,
+    ) -> Result<(), Error> {
         self.until_room().await;
-        let batches = store::in_background(index.read(view, segment, span, &families)).await;
-        self.report("read a segment", batches.map(|all| all.into_iter().for_each(|it| self.intake.add(it, None))))
+        let batches = store::in_background(index.read(view, segment, span, &families)).await?;
+        batches.into_iter().for_each(|batch| self.intake.add(batch, None));
+        Ok(())
     }
 }

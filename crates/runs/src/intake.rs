@@ -61,7 +61,9 @@ impl<I: Index> Held<I> {
     }
 
     /// Confirms the batches whose segments are settled, and drops those that no run can have.
-    fn sift(&mut self, view: &State, is_offered: impl Fn(&Weak<()>) -> bool) {
+    ///
+    /// The tip's wait for their checkpoint as far as they fit in `tip_room`. Compaction brings the others again.
+    fn sift(&mut self, view: &State, mut tip_room: u64) {
         let families = BTreeMap::from_iter(I::families(view));
         // By family and first block. They never overlap.
         let mut ready = BTreeMap::from_iter(self.writing.iter().map(|&(family, it, _)| ((family, it.start), it)));
@@ -75,7 +77,9 @@ impl<I: Index> Held<I> {
                 let is_stored =
                     view.log.segment_at(span.last()).is_some() && view.log.hash_before(span.end) == Some(*last_hash);
                 if !(is_stored && is_settled(&view.log, span) && batch.is_usable(view)) {
-                    return is_offered(offer) || (is_stored && span.end > view.log.frontier);
+                    let is_at_tip = is_stored && span.end > view.log.frontier && batch.weight() <= tip_room;
+                    tip_room -= if is_at_tip { batch.weight() } else { 0 };
+                    return is_at_tip || offer.strong_count() > 0;
                 }
                 *unconfirmed = None;
             }
@@ -157,7 +161,7 @@ impl<I: Index> Upkeep<I> {
         // The view has the commit of each offer that had ended before it was taken.
         let offers = held.waiting.iter().filter_map(|it| it.unconfirmed.as_ref()?.1.upgrade());
         let (_offers, view) = (Vec::from_iter(offers), self.ledger.view());
-        held.sift(&view, |offer| offer.strong_count() > 0);
+        held.sift(&view, self.config.run_weight);
 
         let is_sealing = view.leases.iter().any(|it| it.holder == *self.here() && matches!(it.task, Task::Range(_)));
         let is_idle = !held.is_fed && !is_sealing && !schedule::has_fresh_ranges(&view);
@@ -192,8 +196,10 @@ impl<I: Index> Upkeep<I> {
             let publish = async |grant: &Grant| self.publish(grant, &built).await;
             jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish).await
         };
-        let result: Result<(), Error> = writing.await;
-        if !matches!(result, Err(Error::Taken)) && !self.report("write a run", result) {
+        if let Err(error) = writing.await
+            && error != Error::Taken
+        {
+            self.report("write a run", &error);
             // Its blocks are read again once they are let go of.
             sleep(LONGEST_REST).await;
         }

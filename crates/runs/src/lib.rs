@@ -12,7 +12,7 @@ mod spans;
 
 pub use error::Error;
 pub use intake::Offer;
-pub use schedule::{MergePolicy, backlog, holes, owner_bits};
+pub use schedule::{MergePolicy, backlog, holes, owner_bits, unindexed_events};
 pub use spans::{Spans, overlap};
 
 use bytes::Bytes;
@@ -82,6 +82,11 @@ pub trait Index: Send + Sync + Sized + 'static {
     /// Whether a segment has yet to get something else first, which will bring its batch.
     fn must_wait(_: &State, _: Self::Family, _: &Segment) -> bool {
         false
+    }
+
+    /// Whether whoever sealed or decoded a segment has made a batch of it.
+    fn was_offered(_: Self::Family, _: &Segment) -> bool {
+        true
     }
 
     /// A batch of `span` for each of `families`, from a segment's stored events.
@@ -189,16 +194,14 @@ impl<I: Index> Upkeep<I> {
         Ok(self.store.publish(grant, Priority::Bulk, &[], work).await.map(drop)?)
     }
 
-    /// Whether the work was done.
-    fn report(&self, work: &str, result: Result<(), Error>) -> bool {
-        match &result {
-            Ok(()) | Err(Error::Taken) => {}
-            Err(error @ (Error::Unavailable(_) | Error::Unlisted)) => {
+    fn report(&self, work: &str, error: &Error) {
+        match error {
+            Error::Taken => {}
+            Error::Unavailable(_) | Error::Unlisted => {
                 tracing::info!(index = I::NAME, %error, "could not {work}, and will try again")
             }
-            Err(error) => tracing::error!(index = I::NAME, %error, "could not {work}"),
+            _ => tracing::error!(index = I::NAME, %error, "could not {work}"),
         }
-        result.is_ok()
     }
 
     async fn rest(&self, looked_for: Duration) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// So many segments without a run mean that more runs are coming, and merging waits for those.
-const MANY_UNINDEXED: usize = 256;
+const MANY_UNINDEXED: usize = 16;
 
 /// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
 const MERGE_REST_FACTOR: u32 = 2;
@@ -37,8 +37,8 @@ impl<I: Index> Upkeep<I> {
                 last_search = now;
             }
             for (family, end) in families {
-                let mut unindexed = schedule::unindexed::<I>(&view, family, Span::new(0, end));
-                let is_busy = is_backfilling(&view) || unindexed.nth(MANY_UNINDEXED).is_some();
+                let is_busy =
+                    is_backfilling(&view) || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
                 let last_busy = last_busy.entry(family).or_insert(now);
                 *last_busy = if is_busy { now } else { *last_busy };
                 let yields = view.leases.iter().any(|lease| I::yields_to(&lease.task));
@@ -59,7 +59,9 @@ impl<I: Index> Upkeep<I> {
 
     async fn submit(&self, commands: Vec<Command>) {
         for command in commands {
-            self.report("change its runs", self.ledger.submit(command).await.map(drop).map_err(Error::from));
+            if let Err(error) = self.ledger.submit(command).await {
+                self.report("change its runs", &error.into());
+            }
         }
     }
 
@@ -178,7 +180,7 @@ impl<I: Index> jobs::Worker for Merger<'_, I> {
     }
 
     fn back_off(&self, _: &Self::Job, error: &Error, _: u32) -> Duration {
-        self.upkeep.report("merge runs", Err(error.clone()));
+        self.upkeep.report("merge runs", error);
         LONGEST_REST
     }
 

@@ -1,7 +1,7 @@
 //! Works out from a view what an index still owes, and which node should do each piece.
 
 use crate::{Index, overlap};
-use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
+use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use ledger::runs::{MergeId, Run, RunId, Runs, Shape, Summed};
 use ledger::{COPIES, NodeName, Segment, State, Task};
 use std::sync::Arc;
@@ -88,8 +88,22 @@ pub fn backlog<I: Index>(view: &State, policy: &MergePolicy) -> u64 {
 
 /// The settled segments that lack a run, counted once for each family.
 pub fn holes<I: Index>(view: &State) -> u64 {
-    let of_family = |(family, end)| unindexed::<I>(view, family, Span::new(0, end));
-    I::families(view).into_iter().flat_map(of_family).filter(|(it, _)| !awaits_compaction(view, it)).count() as u64
+    I::families(view).into_iter().flat_map(|(family, end)| owed::<I>(view, family, end)).count() as u64
+}
+
+/// The segments below `end` that lack a run, but for those that wait for compaction.
+pub fn owed<I: Index>(view: &State, family: I::Family, end: Height) -> impl Iterator<Item = &Arc<Segment>> {
+    unindexed::<I>(view, family, Span::new(0, end)).map(|(it, _)| it).filter(|it| !awaits_compaction(view, it))
+}
+
+/// The events of the settled segments that lack a run, in the family that lacks most.
+pub fn unindexed_events<I: Index>(view: &State) -> u64 {
+    let of_family = |(family, end)| {
+        let mut segments = Vec::from_iter(unindexed::<I>(view, family, Span::new(0, end)).map(|(it, _)| it));
+        segments.dedup_by_key(|it| it.events);
+        segments.iter().map(|it| it.summary.stored_events).sum()
+    };
+    I::families(view).into_iter().map(of_family).max().unwrap_or(0)
 }
 
 /// The worker that sealed a segment, and so knows whether its entries are in memory. Failing that, a holder, or any one.
@@ -118,17 +132,24 @@ pub fn merger<'a, C: Summed>(
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.
 pub fn least_inputs<I: Index>(view: &State, family: I::Family, policy: &MergePolicy) -> usize {
     let runs = I::runs(view, family);
-    let Some(usual) = median(runs.by_id.values().map(|run| run.checksum.entries()).collect()) else { return MANY_RUNS };
-    let entries: u64 = runs.by_id.values().map(|run| run.checksum.entries()).sum();
+    if runs.by_id.len() < MANY_RUNS {
+        return MANY_RUNS;
+    }
+    let entries = Vec::from_iter(runs.by_id.values().map(|run| run.checksum.entries()));
     let (stored, lacking) = (view.log.segments.len(), unindexed::<I>(view, family, Span::new(0, view.log.frontier)));
-    let covered = stored.saturating_sub(lacking.count()).max(1);
-    let first_runs = entries / usual.max(1) * (stored + view.log.pending.len()) as u64 / covered as u64;
-    ((first_runs / (policy.growth - 1).max(1)) as usize).clamp(MANY_RUNS, MOST_INPUTS)
+    inputs_for(
+        entries,
+        (stored + view.log.pending.len()) as f64 / stored.saturating_sub(lacking.count()).max(1) as f64,
+        policy,
+    )
 }
 
-fn median(mut values: Vec<u64>) -> Option<u64> {
-    let middle = values.len() / 2;
-    (values.len() >= MANY_RUNS).then(|| *values.select_nth_unstable(middle).1)
+/// The same, given the sizes of the runs so far, and how many times as much there will be in the end.
+fn inputs_for(mut entries: Vec<u64>, still_grows: f64, policy: &MergePolicy) -> usize {
+    let (total, middle) = (entries.iter().sum::<u64>(), entries.len() / 2);
+    let usual = *entries.select_nth_unstable(middle).1 + EMPTY_WEIGHT;
+    let first_runs = total as f64 / usual as f64 * still_grows;
+    (first_runs as usize / policy.growth.saturating_sub(2).max(1) as usize).clamp(MANY_RUNS, MOST_INPUTS)
 }
 
 /// The smallest runs that are worth merging, if there are at least `least`.
@@ -169,4 +190,68 @@ fn worth_merging(entries: &[u64], policy: &MergePolicy) -> Vec<usize> {
         return growing(GROWTH).skip_while(Option::is_none).map_while(|count| count).collect();
     }
     usual
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POLICY: MergePolicy = MergePolicy { large_entries: 4 << 20, growth: 8, urgent_runs: 20 };
+
+    /// The sizes of one family's runs, and how many entries merges have written.
+    #[derive(Default)]
+    struct Sizes(Vec<u64>, u64);
+
+    impl Sizes {
+        fn add(&mut self, entries: u64, least: impl Fn(&[u64]) -> usize) {
+            self.0.push(entries);
+            self.0.sort_unstable();
+            while let Some(count) = worth_merging(&self.0, &POLICY).pop().filter(|&count| count >= least(&self.0)) {
+                let merged = self.0.drain(..count).sum();
+                self.0.insert(self.0.partition_point(|&it| it < merged), merged);
+                self.1 += merged;
+            }
+        }
+    }
+
+    fn backfilled(runs: u64, entries: u64) -> Sizes {
+        let mut sizes = Sizes::default();
+        for nth in 1..=runs {
+            let least =
+                |all: &[u64]| if nth < runs { inputs_for(all.into(), runs as f64 / nth as f64, &POLICY) } else { 0 };
+            sizes.add(entries - nth * 7919 % (entries / 10), least);
+        }
+        sizes
+    }
+
+    #[test]
+    fn a_backfill_of_any_size_leaves_few_runs_and_merges_each_entry_once() {
+        for runs in [5, 50, 300, 2000, 6250] {
+            let Sizes(left, merged) = backfilled(runs, 32 << 20);
+            println!(
+                "{runs} runs leave {}, merged {:.2} times",
+                left.len(),
+                merged as f64 / left.iter().sum::<u64>() as f64
+            );
+            assert!(left.len() < 8 && merged <= left.iter().sum(), "{runs}: {left:?}, {merged}");
+        }
+    }
+
+    #[test]
+    fn a_year_of_the_tip_keeps_the_runs_few() {
+        const CHECKPOINTS: u64 = 250_000;
+        const ENTRIES: u64 = 640_000;
+        let (mut sizes, mut counts) = (Sizes(backfilled(6250, 32 << 20).0, 0), Vec::new());
+        for _ in 0..CHECKPOINTS {
+            sizes.add(ENTRIES, |_| 0);
+            counts.push(sizes.0.len());
+        }
+        let (most, times) = (*counts.iter().max().unwrap(), sizes.1 as f64 / (CHECKPOINTS * ENTRIES) as f64);
+        println!(
+            "{} runs on average, {most} at most, merged {times:.1} times",
+            counts.iter().sum::<usize>() / counts.len()
+        );
+        // A merge also needs three runs of about one size.
+        assert!(most <= POLICY.urgent_runs + 1 && times < 10.0, "{most}, {times}");
+    }
 }

@@ -96,7 +96,7 @@ impl Cluster {
         let Some(segment) = state.log.segments.values().nth(self.dice.index(state.log.segments.len() + 1)) else {
             return;
         };
-        let id = segment.files().nth(self.dice.index(3)).expect("it has records, events and outcomes");
+        let id = segment.files().nth(self.dice.index(segment.files().count())).expect("it has so many");
         for copy in &state.files.get(id).unwrap().copies {
             let (node, incarnation) = (copy.node.clone(), state.nodes.get(&copy.node).unwrap().incarnation);
             self.world.command(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();

@@ -1,5 +1,6 @@
 //! The runs of the index by account, held against the legs of the simulated chain.
 
+use crate::decoders::Starved;
 use crate::rig::{HISTORY, Rig, node};
 use accounts::{Family, Leg, Upkeep, UpkeepConfig};
 use corvid::{Address, Span};
@@ -126,6 +127,7 @@ async fn segments_without_fingerprints_are_measured_and_indexed_with_no_source()
         rig.ledger.apply(Command::DiscardIndex { span: segment.span(), file: Some(segment.events) }).unwrap();
     }
     assert_eq!(accounts::backlog(&rig.ledger.view()), 2 * settled(&sealed).len() as u64);
+    assert_eq!(accounts::unindexed_events(&rig.ledger.view()), sealed.log.watermark.as_ref().unwrap().events);
     Upkeep::start(unmerged(), rig.ledger.clone(), rig.store.clone());
     let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
     assert_eq!(settled(&view), settled(&sealed), "the stored events measure as the sealed ones did");
@@ -187,10 +189,35 @@ async fn a_new_decoder_gets_its_runs_from_decoding_and_the_old_ones_go() {
 #[tokio::test]
 async fn a_forking_tip_is_covered_from_memory_as_it_settles_and_its_runs_stay_few() {
     let rig = Rig::new(1, "block_time_ms = 10\nfork_rate = 0.05").await;
-    run(&rig, UpkeepConfig { run_weight: 1 << 30, ..eager() }, &rig.store);
-    let end = HISTORY + 64 * 9;
+    let (store, end) = (apart(&rig), HISTORY + 64 * 9);
+    let accounts =
+        Some(Upkeep::start(UpkeepConfig { run_weight: 1 << 30, ..eager() }, rig.ledger.clone(), store.clone()));
+    // Compaction, which would bring the same legs, gets no core.
+    let (parts, core) = (rig.parts(rig.ledger.clone()), Arc::new(tokio::sync::RwLock::new(())));
+    let _taken = core.write().await;
+    Rig::run(Parts { accounts, cpu: Arc::new(Starved(parts.cpu, core.clone(), &[ingest::Class::Upkeep])), ..parts });
     rig.until("covered the tip", |view| covers(view, end)).await;
     rig.control_all("down", json!({})).await;
     let view = rig.until("merged", |view| covers(view, end) && runs(view) <= 5).await;
-    holds_the_chains_legs(&rig, &rig.store, &view).await;
+    holds_the_chains_legs(&rig, &store, &view).await;
+}
+
+#[tokio::test]
+async fn a_wrong_fingerprint_is_reported_and_holds_up_neither_other_segments_nor_a_lost_ones_return() {
+    let rig = history().await;
+    rig.start();
+    let first = rig.certifies(BLOCKS).await.log.segments[&0].clone();
+    let (span, family) = (first.span(), Family::Undecoded(DecoderVersion(0)));
+    rig.ledger.apply(Command::DiscardIndex { span, file: Some(first.events) }).unwrap();
+    rig.decode_again(0, |it| it.legs = Some(accounts::Fingerprint { count: 1, sum: 1 })).await;
+    Upkeep::start(UpkeepConfig { run_weight: 1 << 30, ..unmerged() }, rig.ledger.clone(), rig.store.clone());
+    let is_reported = || rig.problems().iter().any(|it| it.contains(&format!("blocks {span} do not add up")));
+    let lacks_just_that = |view: &State| view.accounts.of(family).uncovered(Span::new(0, BLOCKS)).eq([span]);
+    rig.until("reported it", |view| lacks_just_that(view) && is_reported()).await;
+
+    rig.lose(first.events);
+    let view = rig.until("stored it again", |view| view.log.segments[&0].events != first.events).await;
+    rig.ledger.apply(Command::DiscardIndex { span, file: Some(view.log.segments[&0].events) }).unwrap();
+    let view = rig.until("indexed it", |view| covers(view, BLOCKS) && !is_reported()).await;
+    assert_eq!(view.log.segments[&0].fingerprint(family), first.fingerprint(family));
 }

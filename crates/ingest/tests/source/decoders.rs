@@ -159,7 +159,7 @@ async fn a_fingerprint_is_listed_under_the_version_that_left_its_events_undecode
 }
 
 /// These classes get no core while the lock is held for writing.
-struct Starved(Arc<dyn Cpu>, Arc<RwLock<()>>, &'static [Class]);
+pub struct Starved(pub Arc<dyn Cpu>, pub Arc<RwLock<()>>, pub &'static [Class]);
 
 impl Cpu for Starved {
     fn drive(&self, class: Class, job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {

@@ -93,7 +93,9 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
 
 pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let stalled = stalled(node, &view);
-    let index_backlog = node.holdings.backlog().await + accounts::backlog(&view) + locator::backlog(&view);
+    let owed = || (accounts::backlog(&view) + locator::backlog(&view), accounts::unindexed_events(&view));
+    let (runs_owed, unindexed_events) = tokio::task::block_in_place(owed);
+    let index_backlog = node.holdings.backlog().await + runs_owed;
     let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
@@ -134,6 +136,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
         stored_bytes: view.files.bytes,
         ranges_left: log.pending.len() + leased_ranges,
         index_backlog,
+        unindexed_events,
         fenced_commits: view.leases.fenced_commits,
         funds_version: view.funds.version.0,
         decoder_version: decoders.active.0,
