@@ -14,12 +14,15 @@ use itertools::Itertools;
 use ledger::{DecoderVersion, Segment, State};
 use locator::{Spans, overlap};
 use segment::Transfers;
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 use store::{Cache, Store};
 
 /// About what an event's legs and facts take here, and a segment beside its events.
-const EVENT_BYTES: u64 = 128;
+const EVENT_BYTES: u64 = 160;
 const SEGMENT_BYTES: u64 = 1024;
+
+/// What the allocator takes for a slice beside its bytes.
+const ALLOCATION_BYTES: usize = 40;
 
 /// A segment of history is small if it has no more events. Any of the tip's is.
 const SMALL_EVENTS: u64 = 32 << 10;
@@ -28,6 +31,9 @@ const SMALL_EVENTS: u64 = 32 << 10;
 const MOST_SEGMENTS: usize = 1024;
 
 const LOADS_AT_ONCE: usize = 16;
+
+/// Accounts are sought by bisection if a segment has so many times more, and else in one pass.
+const SPARSE: usize = 32;
 
 /// So many searches are made on the caller's thread.
 const FEW_SEARCHES: usize = 4096;
@@ -62,21 +68,47 @@ impl OfFamily {
     }
 
     fn bytes(&self) -> usize {
-        let slices = size_of_val(&*self.slices) + self.slices.iter().map(Slice::bytes).sum::<usize>();
+        let slices =
+            size_of_val(&*self.slices) + self.slices.iter().map(|it| ALLOCATION_BYTES + it.bytes()).sum::<usize>();
         size_of_val(&*self.accounts) + slices + size_of_val(&*self.facts)
     }
 
-    /// The slice of each of `wanted`, which are in rising order, with its place. It costs by the shorter list.
-    fn find(&self, wanted: &[Address]) -> Slices {
+    /// The slice of each of `wanted`, which are in rising order, with its place.
+    fn find(&self, wanted: &[Address], sieve: &LazyCell<Sieve, impl FnOnce() -> Sieve>) -> Slices {
         let pair = |place: usize, own: usize| (place as u32, self.slices[own].clone());
-        if wanted.len() < self.accounts.len() {
-            (0..)
-                .zip(wanted)
-                .filter_map(|(place, it)| Some(pair(place, self.accounts.binary_search(it).ok()?)))
-                .collect()
-        } else {
-            (0..).zip(&self.accounts).filter_map(|(own, it)| Some(pair(wanted.binary_search(it).ok()?, own))).collect()
+        if wanted.len() * SPARSE < self.accounts.len() {
+            let found = wanted.iter().map(|account| self.accounts.binary_search(account).ok());
+            return found.enumerate().filter_map(|(place, own)| Some(pair(place, own?))).collect();
         }
+        let sieve: &Sieve = sieve;
+        let passing = self.accounts.iter().enumerate().filter(|(_, account)| sieve.may_have(account));
+        passing.filter_map(|(own, account)| Some(pair(wanted.binary_search(account).ok()?, own))).collect()
+    }
+}
+
+/// A bit for each value of an address's last bits. It passes one in about 64 of the others, and uneven ones cost only time.
+struct Sieve(Vec<u64>);
+
+impl Sieve {
+    fn of(accounts: &[Address]) -> Self {
+        let mut sieve = Self(vec![0; accounts.len().next_power_of_two()]);
+        for account in accounts {
+            let (word, bit) = sieve.place(account);
+            sieve.0[word] |= bit;
+        }
+        sieve
+    }
+
+    #[inline(always)]
+    fn place(&self, account: &Address) -> (usize, u64) {
+        let bits = u32::from_be_bytes(*account.last_chunk().expect("4 of 20 bytes")) as usize;
+        ((bits >> 6) & (self.0.len() - 1), 1 << (bits & 63))
+    }
+
+    #[inline(always)]
+    fn may_have(&self, account: &Address) -> bool {
+        let (word, bit) = self.place(account);
+        self.0[word] & bit != 0
     }
 }
 
@@ -222,8 +254,9 @@ impl Parts {
         let (listings, accounts) = (self.recent.get(view, family, pieces).await?, accounts.clone());
         let is_few = accounts.addresses.len() * listings.len() <= FEW_SEARCHES;
         let find = move || {
+            let sieve = LazyCell::new(|| Sieve::of(&accounts.addresses));
             let of = |(own, listing): &(Span, Arc<Listing>)| {
-                let slices = listing.of(family).find(&accounts.addresses);
+                let slices = listing.of(family).find(&accounts.addresses, &sieve);
                 if overlap(listing.span, span) == *own {
                     Ok(slices)
                 } else {
