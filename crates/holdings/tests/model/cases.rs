@@ -52,7 +52,7 @@ pub async fn oak() -> World {
         )]))
         .unwrap();
     world.backfill(10).await;
-    world.until_rolled_up().await;
+    world.until_indexed().await;
     world
 }
 
@@ -235,8 +235,14 @@ async fn a_cursor_is_refused_by_another_list_and_where_its_version_has_other_con
 
 #[tokio::test]
 async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
-    let world = oak().await;
+    let (world, wallet) = (oak().await, Subject::Wallet(TWO));
     world.lose(world.view().log.segments[&0].events);
+    let as_of = at(&world, 600);
+    assert_eq!(holdings_of(&world.nodes[0], &as_of, &wallet).await[&TOKEN.into()], U256::from(33).into());
+    let page = world.nodes[0].movements(&as_of, &Cursor::first(&as_of, Some(wallet), 0, None), 9, &memory()).await;
+    assert!(matches!(page, Err(HoldingsError::Unavailable(_))));
+
+    world.files_of_runs().into_iter().for_each(|file| world.lose(file));
     let answer = world.nodes[0].holdings(&at(&world, 600), &Subject::Wallet(ONE)).await;
     assert!(matches!(answer, Err(HoldingsError::Unavailable(_))));
 }
@@ -280,76 +286,28 @@ async fn a_provisional_answer_has_no_mark_from_the_branch_that_replaced_its_own(
     }
 }
 
+/// The nodes remember sheets and shared sums, and store sums if they build. Some hear of the discard late.
 #[tokio::test]
-async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
-    let world = oak().await;
-    let view = world.view();
-    let (segment, span) = (&view.log.segments[&0], Span::new(0, 64));
-    let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
-    let transfers = segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
-    let bytes = holdings_index::Indexer::new(&view).index(span, decoder.version(), &transfers, None).unwrap().bytes;
-    let audit =
-        |bytes: &_, transfers: &_| holdings_index::audit_segment(&view, segment, bytes, decoder.version(), transfers);
-    assert_eq!(audit(&bytes, &transfers), Ok(()));
-
-    let nth = transfers.rows.iter().position(|row| transfers.accounts[row.recipient as usize] == ONE).unwrap();
-    let changes: [fn(&mut Vec<segment::Transfer>, usize); 4] = [
-        |rows, nth| rows[nth].amount += U256::from(1),
-        |rows, nth| rows[nth].position.block += 1,
-        |rows, nth| rows.insert(nth, rows[nth]),
-        |rows, nth| _ = rows.remove(nth),
-    ];
-    for change in changes {
-        let mut changed = transfers.clone();
-        change(&mut changed.rows, nth);
-        assert!(audit(&bytes, &changed).is_err());
-    }
-    let mut changed = transfers.clone();
-    let is_internal = |row: &&mut segment::Transfer| {
-        [row.sender, row.recipient].map(|it| transfers.accounts[it as usize]) == [TWO; 2]
-    };
-    changed.rows.iter_mut().find(is_internal).unwrap().amount += U256::from(1);
-    assert!(audit(&bytes, &changed).is_err(), "an internal transfer changes no balance, but is in statements");
-    let nth = transfers.undecoded.iter().position(|event| event.contract == TOKEN).unwrap();
-    let changes: [fn(&mut Vec<segment::Undecoded>, usize); 3] = [
-        |events, nth| events[nth].contract = OTHER_TOKEN,
-        |events, nth| events[nth].parties = Default::default(),
-        |events, nth| events.insert(nth, events[nth].clone()),
-    ];
-    for change in changes {
-        let mut changed = transfers.clone();
-        change(&mut changed.undecoded, nth);
-        assert!(audit(&bytes, &changed).is_err());
-        assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version().next(), &changed), Ok(()));
-    }
-    for length in 0..bytes.len() {
-        assert!(audit(&bytes.slice(..length), &transfers).is_err());
-    }
-}
-
-/// With rollups, some keepers hear of it late. Without, the nodes remember long scans that had the file among their parts.
-#[tokio::test]
-async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
+async fn nothing_that_came_from_a_discarded_run_is_answered_again() {
     let events = [transfer(70, TOKEN, STRANGER, ONE, U256::from(9)), event(80, TOKEN, STRANGER, ONE, "0x01".into())];
-    for (rollups, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
-        let mut world = World::of_layout(1, &events.concat(), rollups, layout).await;
-        let funds = [("oak".into(), vec![owns(ONE, 0, None)])].into();
+    for (builds, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
+        let mut world = World::of_layout(1, &events.concat(), builds, layout).await;
+        let others = (4..40).map(|byte| owns(Address::repeat_byte(byte), 0, None));
+        let funds = [("oak".into(), others.chain([owns(ONE, 0, None)]).collect())].into();
         world.ledger.apply(Command::ImportFunds(funds)).unwrap();
         let (span, ranges) = (Span::new(64, 128), world.open_ranges(66));
+        // The workers build no run of a hole that borders on a range which is still to come.
         world.store_range(span).await;
         let misread = |transfers: &mut segment::Transfers| {
             transfers.undecoded.clear();
             transfers.rows.iter_mut().for_each(|row| row.amount = U256::from(7));
         };
-        let file = Some(world.misindex(span, misread).await);
+        world.index(&[span], misread).await;
         for other in ranges.into_iter().filter(|&other| other != span) {
             world.store_range(other).await;
         }
-        if rollups {
-            world.until_rolled_up().await;
-        } else {
-            let view = world.view();
-            view.log.segments.values().skip(2).for_each(|segment| world.lose(segment.index.as_ref().unwrap().file));
+        if builds {
+            world.until_indexed().await;
         }
         let all_answer = async |amount: u64, undecoded: u64| {
             let as_of = at(&world, world.end() - 1);
@@ -362,15 +320,13 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
                 assert_eq!((statement.lines[0].closing, statement.warnings.undecoded), expected);
             }
         };
-        let count_rollups = || world.view().index.levels.each_ref().map(|level| level.len());
         all_answer(7, 0).await;
-        world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
+        let file = Some(world.view().log.segments[&span.start].events);
+world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
         all_answer(9, 1).await;
-        if rollups {
-            world.until_rolled_up().await;
-            assert_eq!(count_rollups(), [8, 1, 0, 0, 0, 0]);
-            assert!(world.view().log.segments[&64].index.is_some());
-            // A generation with nothing dropped, so that the new rollups answer and not the nodes' memories.
+        if builds {
+            world.until_indexed().await;
+            // A generation with nothing dropped, so that the new runs answer and not the nodes' memories.
             world.ledger.apply(Command::DiscardIndex { span: Span::single(world.end()), file: None }).unwrap();
             all_answer(9, 1).await;
         }
@@ -379,12 +335,12 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
 
 /// A scan would read each of the 150 segments at least once, for each question.
 #[tokio::test(flavor = "multi_thread")]
-async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
+async fn a_quiet_wallet_costs_a_few_reads() {
     let events = [(70, ONE), (9000, ONE), (5000, TWO)].map(|(at, to)| transfer(at, TOKEN, STRANGER, to, U256::from(9)));
     let mut world = World::of_layout(1, &events.concat(), true, Layout::Patient).await;
     world.ledger.apply(Command::ImportFunds([("oak".into(), vec![owns(STRANGER, 0, None)])].into())).unwrap();
     world.backfill(150).await;
-    world.until_rolled_up().await;
+    world.until_indexed().await;
     let (node, as_of) = (&world.nodes[0], at(&world, world.end() - 1));
     holdings_of(node, &as_of, &fund("oak")).await;
     let reads = || world.store.reads.swap(0, std::sync::atomic::Ordering::Relaxed);
@@ -410,7 +366,7 @@ async fn an_undecoded_event_counts_for_the_wallet_in_its_first_topic() {
     import(&world, "early");
     world.backfill(10).await;
     import(&world, "late");
-    world.until_rolled_up().await;
+    world.until_indexed().await;
     for subject in [fund("early"), fund("late"), Subject::Wallet(ONE)] {
         let answer = ready(async || world.nodes[0].holdings(&world.as_of(600, FundsVersion(2)), &subject).await).await;
         assert_eq!(answer.warnings.undecoded.wallet_events, 1, "{subject:?}");
@@ -434,7 +390,7 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
     let funds = [("oak".into(), vec![owns(ONE, 10, None), owns(TWO, 20, None)])];
     world.ledger.apply(Command::ImportFunds(funds.into())).unwrap();
     world.backfill(10).await;
-    world.until_rolled_up().await;
+    world.until_indexed().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 600));
     for (token, limit, start) in itertools::iproduct!([None, Some(TOKEN), Some(OTHER_TOKEN)], [1, 2, 3, 100], [0, 15]) {
         let firsts = [

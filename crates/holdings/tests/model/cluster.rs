@@ -1,48 +1,39 @@
-//! What only a backfill in progress or a large cluster brings: holes, keepers, and nodes that fall silent.
+//! What only a backfill in progress or a large cluster brings: holes, and nodes that fall silent.
 
 use crate::naive::{self, Naive};
-use crate::world::{HISTORY, Layout, World};
+use crate::world::HISTORY;
 use crate::{FUNDS, Trial, check_undecoded, holdings_of, ready};
 use corvid::Span;
 use holdings::{Amount, AsOf, HoldingsError, Subject};
-use ledger::index::{Cohort, IndexTask, IndexWork, Part};
-use ledger::{Command, DecoderVersion, FundsVersion, Ownership, Refusal, Task, Work};
+use ledger::{Command, FundsVersion, Ownership};
 use rand::seq::SliceRandom;
-use store::{Priority, Store};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_range_that_is_late_holds_up_only_its_own_rollups() {
+async fn a_range_that_is_late_changes_no_answer() {
     let mut trial = Trial::new(106, true).await;
     trial.import(&FUNDS[..3]);
     let mut ranges = trial.world.open_ranges(HISTORY / 64);
     let late = ranges.remove(3);
     ranges.shuffle(&mut trial.rng);
-    for (nth, span) in ranges.into_iter().enumerate() {
+    for span in ranges {
         trial.world.store_range(span).await;
-        if nth % 20 == 0 {
-            trial.world.until_rolled_up().await;
-        }
     }
-    let starts = async |world: &World, level: usize| {
-        world.until_rolled_up().await;
-        let rollups = world.view().index.levels[level].clone();
-        rollups.values().map(|rollup| (rollup.span.start / 64, rollup.span.len() / 64)).collect::<Vec<_>>()
-    };
-    assert_eq!(starts(&trial.world, 0).await, (1..18).map(|nth| (nth * 8, 8)).collect::<Vec<_>>());
-    assert_eq!(starts(&trial.world, 1).await, [(64, 64)]);
     assert_eq!(trial.world.view().log.watermark_end(), late.start);
+    let below = trial.world.blocks[..late.start as usize].to_vec();
+    trial.check_view(trial.world.view(), &below).await;
 
     trial.world.store_range(late).await;
-    assert_eq!(starts(&trial.world, 1).await, [(0, 64), (64, 64)]);
+    trial.check().await;
+    trial.world.until_indexed().await;
     trial.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
+async fn holders_that_fall_silent_cost_no_answer() {
     let mut trial = Trial::new(107, true).await;
     trial.import(&FUNDS);
     trial.world.backfill(70).await;
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     for name in ["a", "e", "f", "g", "h", "i", "j", "k"] {
         trial.world.silence(name).await;
     }
@@ -51,25 +42,6 @@ async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
         let holdings = holdings_of(&trial.world.nodes[3], &as_of, &Subject::Fund(name.into())).await;
         assert_eq!(holdings, Naive::new(&stakes, &transfers).holdings(as_of.block));
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
-    let mut trial = Trial::of_layout(109, true, Layout::Patient).await;
-    trial.world.backfill(40).await;
-    trial.world.until_rolled_up().await;
-    let (as_of, wallet) =
-        (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), naive::transfers(&trial.world.blocks)[0].recipient);
-    // Each node probes the locator for itself.
-    let has_read_segments = || {
-        let read = std::mem::take(&mut *trial.world.store.files_read.lock());
-        as_of.view.log.segments.values().any(|segment| segment.files().any(|file| read.contains(&file)))
-    };
-    has_read_segments();
-    let first = holdings_of(&trial.world.nodes[0], &as_of, &Subject::Wallet(wallet)).await;
-    assert!(has_read_segments());
-    assert_eq!(holdings_of(&trial.world.nodes[1], &as_of, &Subject::Wallet(wallet)).await, first);
-    assert!(!has_read_segments());
 }
 
 /// Reads are held back, so each question finds the undecoded events of the ones before it still being read.
@@ -107,32 +79,7 @@ async fn questions_that_overlap_while_w_rises_get_their_own_blocks_marks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_ledger_refuses_a_rollup_over_a_hole_or_the_tip() {
-    let mut world = World::new(112, "", false).await;
-    let ranges = world.open_ranges(4);
-    for nth in [1, 3] {
-        world.store_range(ranges[nth]).await;
-    }
-    world.follow(world.sim.blocks(Span::new(256, 258)).collect()).await;
-    let commit = async |start, end| {
-        let grant = world.grant(Some(Task::Index(IndexTask::Rollup { level: 0, span: Span::new(start, end) }))).await;
-        let (name, cohort) = (grant.next_name(), Cohort { at: FundsVersion(0), since: Default::default() });
-        let files = world.store.put(vec![(name, "sums".into())], Priority::Bulk).await.unwrap();
-        let base = Part { cohort, decoder: Some(DecoderVersion(0)), files: vec![(0, name)] };
-        let result = grant.commit(files, Work::Index(IndexWork::Rollup(base))).await;
-        grant.release().await;
-        result
-    };
-    for (start, end) in [(0, 128), (64, 192), (64, 256), (192, 258), (128, 192), (70, 70)] {
-        let refusal = Refusal::Invalid(format!("{} is not settled", Span::new(start, end)));
-        assert_eq!(commit(start, end).await, Err(refusal.into()));
-    }
-    assert_eq!(commit(70, 128).await, Ok(()));
-}
-
-/// The replaced definition is in the first segments' files, whose holders reply with net sums, and is scanned after them.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
+async fn what_is_remembered_for_a_balance_leaves_a_statement_its_flows() {
     let mut trial = Trial::new(113, false).await;
     for _ in 0..2 {
         trial.import(&FUNDS[..1]);
@@ -148,23 +95,7 @@ async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rollup_that_is_cut_into_several_files_answers_for_every_fund() {
-    let mut trial = Trial::new(115, true).await;
-    // That leaves the rollups to the node with next to no memory.
-    ["a", "b"].iter().for_each(|name| trial.world.set_up(name, false));
-    trial.import(&FUNDS);
-    trial.world.backfill(70).await;
-    trial.world.until_rolled_up().await;
-    assert!(trial.world.view().index.levels[1][&0].part.files.len() > 2);
-    let (as_of, transfers) = (trial.world.as_of(70 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
-    for (name, stakes) in as_of.view.funds.iter(as_of.funds) {
-        trial.check_subject(&as_of, &Subject::Fund(name.into()), &Naive::new(&stakes, &transfers)).await;
-    }
-    trial.check_reconciliation(&as_of, &transfers).await;
-}
-
-/// Registers a fund of the busiest wallets, which no stored file has, so that a question waits for patches and then scans.
+/// Registers a fund of the busiest wallets, with enough of them for the first node to share the work for it.
 fn import_busy(trial: &Trial, name: &str) {
     let stakes = trial.wallets[..40].iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None });
     trial.world.ledger.apply(Command::ImportFunds([(name.to_owned(), stakes.collect())].into())).unwrap();
@@ -196,7 +127,7 @@ async fn a_provisional_question_keeps_its_view_while_backfill_stores_the_tip_aga
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_long_scan_is_of_its_questions_branch_whichever_was_scanned_before_or_is_stored_now() {
+async fn a_sum_is_of_its_questions_branch_whichever_was_summed_before_or_is_stored_now() {
     let mut trial = Trial::new(118, false).await;
     let tip = Span::new(40 * 64, 40 * 64 + 30);
     trial.world.backfill(40).await;
@@ -206,11 +137,7 @@ async fn a_long_scan_is_of_its_questions_branch_whichever_was_scanned_before_or_
     let before = check_closing(&trial, &orphaned, "oak").await;
     trial.world.pin();
 
-    // With no file of the index, the new branch's blocks are scanned too.
     trial.world.follow(trial.world.sim.blocks(tip).collect()).await;
-    let replaced =
-        trial.world.view().log.segments_in(tip).map(|it| it.index.as_ref().unwrap().file).collect::<Vec<_>>();
-    replaced.into_iter().for_each(|file| trial.world.lose(file));
     assert_ne!(check_closing(&trial, &trial.world.as_of(tip.last(), FundsVersion(2)), "oak").await, before);
     assert_eq!(check_closing(&trial, &orphaned, "yew").await, before);
 }

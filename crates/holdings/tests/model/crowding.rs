@@ -21,24 +21,20 @@ fn stakes(wallet: Address) -> Vec<Ownership> {
     Vec::from_iter((0..30).map(|nth| owns(wallet, 900 + 4 * nth, Some(902 + 4 * nth))))
 }
 
-/// Each wallet has 720 claims. The quiet one fits in any segment's share of a patch, but not in that of many segments at once.
+/// Each wallet has 720 stakes.
 #[tokio::test(flavor = "multi_thread")]
-async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered() {
+async fn funds_that_share_a_busy_wallet_are_answered_like_any_other() {
     let busy = (70..76).map(|block| pay(block, BUSY, 200));
     let events: String = busy.chain((0..14).map(|nth| pay(nth * 64 + 20, QUIET, 170))).collect();
     let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
     trial.world.backfill(16).await;
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
 
     let funds =
         (0..24).flat_map(|nth| [(format!("busy-{nth}"), stakes(BUSY)), (format!("quiet-{nth}"), stakes(QUIET))]);
     trial.world.ledger.apply(Command::ImportFunds(funds.collect())).unwrap();
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     let as_of = trial.world.as_of(1017, FundsVersion(1));
-    for (name, since) in as_of.view.funds.names(as_of.funds) {
-        assert_eq!(as_of.view.left_out.has(name, since), name.starts_with("busy"), "{name}");
-    }
-
     let transfers = naive::transfers(&trial.world.blocks);
     for (name, wallet) in [("busy-3", BUSY), ("quiet-3", QUIET)] {
         let stakes = stakes(wallet);
@@ -48,25 +44,22 @@ async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answer
     }
     trial.check_reconciliation(&as_of, &transfers).await;
 
-    // A batch of these alone is too much to sum at once.
     let held = Vec::from_iter(Naive::new(&stakes(BUSY), &transfers).holdings(as_of.block));
     let books = Books { funds: (0..24).map(|nth| (format!("busy-{nth}"), held.iter().copied().collect())).collect() };
     let report = ready(async || trial.world.nodes[1].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
     assert_eq!((report.matched, report.breaks), (24 * 4, Vec::new()));
 }
 
-/// W moves while a long scan runs, so whoever was told to ask again asks about a later block.
 #[tokio::test(flavor = "multi_thread")]
-async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before() {
+async fn books_of_funds_that_share_a_busy_wallet_are_compared_at_any_block_without_its_events() {
     let busy = (70..76).map(|block| pay(block, BUSY, 200));
     let others = (0..16).map(|nth| nth * 64 + 20).chain([904, 905, 906]).map(|block| pay(block, BUSY, 5));
     let mut trial = Trial::of_world(World::new(2, &busy.chain(others).collect::<String>(), true).await, 2);
     trial.world.backfill(16).await;
     let names = || (0..24).map(|nth| format!("busy-{nth}"));
     trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes(BUSY))).collect())).unwrap();
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     let (world, view) = (&trial.world, trial.world.view());
-    assert!(view.funds.names(FundsVersion(1)).all(|(name, since)| view.left_out.has(name, since)));
 
     let (transfers, early) = (naive::transfers(&world.blocks), view.log.segment_at(70).unwrap().events);
     let check = async |block, tokens: u64| {
@@ -76,25 +69,22 @@ async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before(
         let report = ready(async || world.nodes[0].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
         assert_eq!((report.matched, report.breaks), (24 * tokens, Vec::new()), "at block {block}");
     };
-    check(904, 4).await;
-    // What goes beyond an earlier block is of no use for it, and is not forgotten for it.
-    check(900, 4).await;
     // A scan from block 0 would now fail.
     world.lose(early);
-    for (block, tokens) in [(905, 4), (906, 0), (908, 4), (1017, 4)] {
+    for (block, tokens) in [(904, 4), (900, 4), (905, 4), (906, 0), (908, 4), (1017, 4)] {
         check(block, tokens).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_before() {
+async fn books_under_an_earlier_decoder_are_compared() {
     let events = (0..16).map(|nth| nth * 64 + 20).chain([904, 905]).map(|block| pay(block, QUIET, 5));
     let mut trial = Trial::of_world(World::new(2, &events.collect::<String>(), true).await, 2);
     trial.world.backfill(16).await;
     trial.add_abi().await;
     let (stakes, names) = (vec![owns(QUIET, 0, None)], || (0..2).map(|nth| format!("quiet-{nth}")));
     trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes.clone())).collect())).unwrap();
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     let (world, transfers) = (&trial.world, naive::transfers(&trial.world.blocks));
     let check = async |block| {
         let held = Vec::from_iter(Naive::new(&stakes, &transfers).holdings(block));
@@ -104,8 +94,6 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
         assert_eq!((report.matched, report.breaks), (2 * held.len() as u64, Vec::new()), "at block {block}");
     };
     check(904).await;
-    // A scan from block 0 would now fail.
-    world.lose(world.view().log.segment_at(84).unwrap().events);
     check(905).await;
 }
 
@@ -115,6 +103,7 @@ async fn trial_of_a_fickle_fund(events: &str, stakes: &[Ownership]) -> Trial {
     let mut trial = Trial::of_world(World::new(2, &(early + events), true).await, 2);
     trial.world.backfill(16).await;
     trial.world.ledger.apply(Command::ImportFunds([("often".into(), stakes.to_vec())].into())).unwrap();
+    trial.world.until_indexed().await;
     trial
 }
 

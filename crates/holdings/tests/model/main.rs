@@ -1,4 +1,4 @@
-//! Every answer, against a naive model, while the registries, the rollups, the segments and the tip all change.
+//! Every answer, against a naive model, while the registries, the indexes, the segments and the tip all change.
 
 mod cases;
 mod cluster;
@@ -10,8 +10,7 @@ mod marks;
 mod naive;
 mod reconciling;
 mod rules;
-mod stranded;
-mod upkeep;
+mod sources;
 mod without_items;
 mod world;
 
@@ -20,12 +19,12 @@ use corvid::{Block, Height, Span};
 use holdings::{
     Amount, AsOf, Asset, Balances, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded,
 };
-use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership, View};
+use ledger::{Abi, Command, DecoderVersion, FundsVersion, Ownership, View};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 use world::{FURTHER_STORES, HISTORY, Layout, World};
 
 const FUNDS: [&str; 6] = ["alder", "birch", "cedar", "elm", "fir", "hazel"];
@@ -64,12 +63,12 @@ struct Trial {
 }
 
 impl Trial {
-    async fn new(seed: u64, rollups: bool) -> Self {
-        Self::of_layout(seed, rollups, Layout::Even).await
+    async fn new(seed: u64, builds: bool) -> Self {
+        Self::of_layout(seed, builds, Layout::Even).await
     }
 
-    async fn of_layout(seed: u64, rollups: bool, layout: Layout) -> Self {
-        Self::of_world(World::of_layout(seed, "", rollups, layout).await, seed)
+    async fn of_layout(seed: u64, builds: bool, layout: Layout) -> Self {
+        Self::of_world(World::of_layout(seed, "", builds, layout).await, seed)
     }
 
     fn of_world(world: World, seed: u64) -> Self {
@@ -126,12 +125,7 @@ impl Trial {
     }
 
     fn lose_an_index_file(&mut self) {
-        let view = self.world.view();
-        let of_segments = view.log.segments.values().filter_map(|segment| Some(segment.index.as_ref()?.file));
-        let rollups = view.index.levels.iter().flat_map(|level| level.values());
-        let of_patches = view.index.patches.iter().flat_map(|patch| patch.file_ids());
-        let of_rollups = rollups.flat_map(|rollup| rollup.part.file_ids()).chain(of_patches);
-        let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_rollups.collect() };
+        let files = if self.rng.random() { self.world.files_of_runs() } else { self.world.files_of_sums() };
         files.choose(&mut self.rng).into_iter().for_each(|&file| self.world.lose(file));
         // A view that still counts on the file may rightly fail.
         self.world.pinned.clear();
@@ -363,12 +357,8 @@ impl Trial {
                 let share_up = *[0.3, 1.0].choose(&mut self.rng).unwrap();
                 FURTHER_STORES.iter().for_each(|name| self.world.set_up(name, self.rng.random_bool(share_up)));
             }
-            _ => {
-                self.world.until_rolled_up().await;
-                assert_eq!(self.world.audit_above().await, []);
-            }
+            _ => self.world.until_indexed().await,
         }
-        self.world.backlog().await;
     }
 }
 
@@ -397,15 +387,12 @@ async fn run_trial(seed: u64, layout: Layout) {
         let end = trial.world.end();
         trial.world.compact(Span::new(end - 100, end)).await;
     }
-    trial.world.until_rolled_up().await;
-    assert_eq!(trial.world.view().index.levels[1].len(), 2);
-    assert_eq!(trial.world.audit_above().await, []);
-    assert_eq!(trial.world.audit_lists().await, []);
+    trial.world.until_indexed().await;
     trial.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn answers_equal_the_model_through_corrections_abis_rollups_losses_compactions_and_forks() {
+async fn answers_equal_the_model_through_corrections_abis_merges_losses_compactions_and_forks() {
     for seed in seeds(0..3) {
         run_trial(seed, Layout::Even).await;
     }
@@ -419,40 +406,13 @@ async fn answers_equal_the_model_with_scattered_files_and_nodes_that_see_the_led
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn answers_do_not_wait_for_rollups() {
-    let mut trial = Trial::new(100, false).await;
-    trial.world.backfill(20).await;
-    trial.import(&FUNDS);
-    trial.world.backfill(20).await;
-    assert!(holdings_index::backlog(&trial.world.view(), world::SEGMENTS_PER_ROLLUP) > 0);
-    trial.check().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_long_scan_is_not_ready_until_it_is_whole() {
-    let mut trial = Trial::new(102, false).await;
-    trial.world.backfill(40).await;
-    let (world, as_of) = (&trial.world, trial.world.as_of(40 * 64 - 1, FundsVersion(0)));
-    let transfers = naive::transfers(&world.blocks);
-    let wallet = transfers[0].recipient;
-    holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(Address::ZERO)).await;
-
-    let stalled = world.store.gate.write().await;
-    let early = world.nodes[0].holdings(&as_of, &Subject::Wallet(wallet)).await;
-    assert_eq!(early, Err(HoldingsError::NotReady(format!("wallet {wallet:#x}"))));
-    drop(stalled);
-    let expected = Naive::new(&[Ownership { wallet, from_block: 0, to_block: None }], &transfers).holdings(as_of.block);
-    assert_eq!(holdings_of(&world.nodes[0], &as_of, &Subject::Wallet(wallet)).await, expected);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
     let mut trial = Trial::of_layout(105, true, Layout::Patient).await;
     let stakes: Vec<_> =
         trial.wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
     trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
     trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     let count = async |trial: &Trial, decoder| {
         let as_of = AsOf { decoder: DecoderVersion(decoder), ..trial.world.as_of(HISTORY - 1, FundsVersion(1)) };
         let answer = ready(async || trial.world.nodes[0].holdings(&as_of, &Subject::Fund("giant".into())).await).await;
@@ -460,83 +420,33 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
         answer.warnings.undecoded.wallet_events
     };
     let before = count(&trial, 0).await;
-    let balances = |view: View| {
-        (view.index.levels.clone(), view.log.segments.values().map(|it| it.index.clone()).collect::<Vec<_>>())
-    };
+    let balances = |view: View| view.accounts.of(accounts::Family::Balances).clone();
     let files = balances(trial.world.view());
     trial.add_abi().await;
-    trial.world.until_rolled_up().await;
+    trial.world.until_indexed().await;
     assert!(balances(trial.world.view()) == files, "no balance is written again");
-    trial.world.store.reads.store(0, Ordering::Relaxed);
+    trial.world.segments_read();
     assert!(count(&trial, 1).await < before);
-    assert!(trial.world.store.reads.load(Ordering::Relaxed) < 150, "the new version is not scanned");
+    assert_eq!(trial.world.segments_read(), 0, "the new version is not scanned");
     assert_eq!(count(&trial, 0).await, before);
 }
 
-/// So many funds at once are not scanned by the question, which waits for the patches while they keep coming.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_whole_registry_imported_late_reconciles_whether_or_not_rollups_are_made() {
-    for rollups in [true, false] {
-        let mut trial = Trial::new(104, rollups).await;
+async fn a_whole_registry_imported_late_reconciles_whether_or_not_it_is_indexed() {
+    for builds in [true, false] {
+        let mut trial = Trial::new(104, builds).await;
         trial.world.backfill(70).await;
-        if rollups {
-            trial.world.until_rolled_up().await;
+        if builds {
+            trial.world.until_indexed().await;
         }
         let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
         trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
         let as_of = trial.world.as_of(70 * 64 - 2, FundsVersion(1));
         trial.check_reconciliation(&as_of, &naive::transfers(&trial.world.blocks)).await;
-        if rollups {
-            trial.world.until_rolled_up().await;
-            assert_eq!(trial.world.view().index.patches.iter().count(), 0, "it is indexed anew");
+        if builds {
+            trial.world.until_indexed().await;
             trial.check().await;
         }
-    }
-}
-
-/// Each question starts from the balances that the ones before it left.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
-    let mut trial = Trial::new(103, true).await;
-    let stake = |(nth, &wallet): (u64, &Address)| {
-        let (from_block, to_block) = [(0, None), (nth * 17, None), (0, Some(nth * 19 + 1))][nth as usize % 3];
-        Ownership { wallet, from_block, to_block }
-    };
-    let wallets: BTreeSet<Address> = trial.wallets.iter().copied().collect();
-    let stakes: Vec<Ownership> = (0..).zip(&wallets).map(stake).collect();
-    trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
-    trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_rolled_up().await;
-    trial.world.nodes.truncate(1);
-    let transfers = naive::transfers(&trial.world.blocks);
-    for block in [9215, 9216, 9300, 9215, 8703, 9000, HISTORY - 1] {
-        let as_of = trial.world.as_of(block, FundsVersion(1));
-        trial.check_subject(&as_of, &Subject::Fund("giant".into()), &Naive::new(&stakes, &transfers)).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn once_rolled_up_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
-    let mut trial = Trial::of_layout(101, true, Layout::Patient).await;
-    trial.import(&FUNDS[..2]);
-    trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_rolled_up().await;
-    let bases =
-        |view: ledger::View| view.index.levels[0].values().map(|rollup| rollup.part.clone()).collect::<Vec<_>>();
-    let before = bases(trial.world.view());
-    trial.import(&FUNDS[1..3]);
-    trial.world.until_rolled_up().await;
-    assert_eq!(bases(trial.world.view()), before, "an import leaves the other funds' rollups alone");
-
-    let transfers = naive::transfers(&trial.world.blocks);
-    let as_of = trial.world.as_of(HISTORY - 1, FundsVersion(2));
-    for (node, (name, stakes)) in trial.world.nodes.iter().zip(as_of.view.funds.iter(as_of.funds)) {
-        trial.world.store.reads.store(0, Ordering::Relaxed);
-        let holdings = holdings_of(node, &as_of, &Subject::Fund(name.into())).await;
-        assert_eq!(holdings, Naive::new(&stakes, &transfers).holdings(as_of.block));
-        // 150 segments are two rollups of 64, two of 8 and six segments: ten files for the fund.
-        // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
-        assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");
     }
 }
 

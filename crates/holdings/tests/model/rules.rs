@@ -7,8 +7,6 @@ use alloy_primitives::{Address, B256, U256, hex, keccak256};
 use corvid::token::{ETHER_LOGS, HARMLESS, MOVING};
 use corvid::{Block, ChainKind, FinalityRule, Height, Position};
 use holdings::{Amount, AsOf, Cursor, Subject};
-use holdings_index::SeenEmitters;
-use holdings_index::first_blocks::Emitter;
 use ledger::{Command, FundsVersion, Ownership, Token, TokenRule};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::json;
@@ -296,29 +294,4 @@ async fn on_ethereum_the_logs_of_ether_are_no_tokens() {
             assert_eq!((counts, listed.events.len() as u64), ([unexplained; 3], unexplained));
         }
     }
-}
-
-/// Backfill leaves a contract out of a file's list of emitters if it has seen it in an earlier block.
-#[tokio::test]
-async fn a_contract_is_listed_with_its_first_block_in_whatever_order_segments_are_indexed() {
-    let token = contracts()[0];
-    let rebase = |block: Height| json!({"block": block, "address": token, "topics": [topic("Rebase()")], "data": "0x"});
-    let mut world = World::new(2, &format!("{}\n{}\n{}\n", rebase(70), rebase(130), rebase(200)), false).await;
-    world.backfill(4).await;
-    let (view, earlier) = (world.view(), SeenEmitters::default());
-    let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
-    let mut listed = Vec::new();
-    for segment in [128, 64, 192, 64].map(|start| &view.log.segments[&start]) {
-        let transfers =
-            segment::Reader::new(&*world.store, &view, segment).transfers(&decoder, segment.span(), None).await;
-        let mut transfers = transfers.unwrap();
-        transfers.undecoded.clear();
-        let bytes = holdings_index::Indexer::new(&view)
-            .index(segment.span(), decoder.version(), &transfers, Some(&earlier))
-            .unwrap()
-            .bytes;
-        assert_eq!(holdings_index::audit_segment(&view, segment, &bytes, decoder.version(), &transfers), Ok(()));
-        listed.push(bytes.windows(10).any(|bytes| *bytes == Emitter::new(&token).token()[..10]));
-    }
-    assert_eq!(listed, [true, true, false, true]);
 }

@@ -5,16 +5,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use corvid::{Block, Height, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
-use holdings::{AsOf, Config, Holdings, Limits};
-use holdings_index::Indexer;
-use ledger::index::{IndexTask, IndexWork};
+use accounts::format::{self, Collector};
+use accounts::{Family, Upkeep};
+use holdings::{AsOf, Config, Holdings, Limits, SumsConfig};
+use ledger::accounts::{AccountsWork, Measured, Run};
+use ledger::runs::{RunTask, RunWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileCopy, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger,
     Node, NodeInfo, Roles, Segment, Task, View, Work,
 };
+use itertools::Itertools;
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use segment::{Decoder, Reader, Sealed, Sealer, Transfers};
+use segment::{Decoder, Reader, Sealer, Transfers};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -22,9 +25,6 @@ use std::time::Duration;
 use store::{MemoryStore, Priority, Store, StoreError};
 
 pub const HISTORY: Height = 64 * 150;
-
-/// Fewer than usual, so that such a history has two levels of rollups.
-pub const SEGMENTS_PER_ROLLUP: usize = 8;
 
 pub const FURTHER_STORES: [&str; 8] = ["d", "e", "f", "g", "h", "i", "j", "k"];
 
@@ -78,7 +78,7 @@ pub enum Layout {
     /// The same, and no work is begun twice however slow the machine, or forgotten, so that reads can be counted.
     Patient,
     /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions. One
-    /// begins every call's work twice. Some segments come with no file of the index, or with one of earlier versions.
+    /// begins every call's work twice. 
     Uneven,
 }
 
@@ -89,28 +89,31 @@ impl Layout {
         if self == Layout::Patient { patient } else { usual }
     }
 
-    fn config(self, node: &str, rollups: bool) -> Config {
-        // These chains are tiny, and should still have long scans and large funds. Nodes need not agree on either.
+    fn upkeep(self) -> runs::Config {
+        let usual = runs::Config { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..accounts::upkeep_config(1) };
+        runs::Config { quiet: if self == Layout::Patient { Duration::from_secs(3600) } else { Duration::ZERO }, ..usual }
+    }
+
+    fn config(self, node: &str, builds: bool) -> Config {
+        // These chains are tiny, and should still have large funds. Nodes need not agree on which those are.
         let limits = match node {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
-            _ => Limits { long_scan_pages: 4, shard_bytes: if node == "a" { 512 } else { 4096 } },
+            _ => Limits { shared_stakes: 8, shard_bytes: if node == "a" { 512 } else { 4096 }, ..Limits::default() },
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
-        let usual = Config { rollups, segments_per_rollup: SEGMENTS_PER_ROLLUP, limits, stranded, ..Config::default() };
-        // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its rollups small.
-        let usual = if node == "c" && self != Layout::Patient { Config { cache_bytes: 4096, ..usual } } else { usual };
+        let usual = Config { sums: SumsConfig { builds, stranded, ..Default::default() }, limits, ..Config::default() };
+        // One node has next to no memory, so it forgets everything.
+        let usual = match node == "c" && self != Layout::Patient {
+            true => Config { cache_bytes: 4096, sums: SumsConfig { cache_bytes: 4096, ..usual.sums }, ..usual },
+            false => usual,
+        };
         let silence = match (self, node) {
             (Layout::Patient, _) => Duration::from_secs(3600),
             (Layout::Uneven, "e") => Duration::from_micros(1),
             _ => return usual,
         };
-        Config {
-            look_up_silence: silence,
-            scan_silence: silence,
-            emitters_interval: silence.max(usual.emitters_interval),
-            ..usual
-        }
+        Config { look_up_silence: silence, scan_silence: silence, ..usual }
     }
 }
 
@@ -136,6 +139,8 @@ pub struct World {
     /// Views that slow questions and workers may still hold, oldest first, each with its branch.
     pub pinned: Vec<(View, Vec<Block>)>,
     layout: Layout,
+    /// The first worker's, if the nodes build their indexes.
+    upkeep: Option<Arc<Upkeep>>,
     tip: Option<Grant>,
     silent: Vec<tokio::net::TcpListener>,
     _servers: Vec<net::Server>,
@@ -144,12 +149,12 @@ pub struct World {
 
 impl World {
     /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens, and
-    /// enough further stores for keepers.
-    pub async fn new(seed: u64, extra_events: &str, rollups: bool) -> Self {
-        Self::of_layout(seed, extra_events, rollups, Layout::Even).await
+    /// eight further stores. Unless the nodes `build` them, the indexes have only what a test puts there.
+    pub async fn new(seed: u64, extra_events: &str, builds: bool) -> Self {
+        Self::of_layout(seed, extra_events, builds, Layout::Even).await
     }
 
-    pub async fn of_layout(seed: u64, extra_events: &str, rollups: bool, layout: Layout) -> Self {
+    pub async fn of_layout(seed: u64, extra_events: &str, builds: bool, layout: Layout) -> Self {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
         let contracts = if seed.is_multiple_of(2) { 20 } else { 5000 };
@@ -183,21 +188,24 @@ impl World {
             scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
         let credentials = net::testing::credentials();
-        let (mut nodes, mut _servers) = (Vec::new(), Vec::new());
+        let (mut nodes, mut _servers, mut upkeep) = (Vec::new(), Vec::new(), None);
         for ((nth, ledger), listener) in (0..).zip(ledgers).zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
             let name = ledger.vitals().node().as_str().to_owned();
-            let config = layout.config(&name, rollups);
+            let builds = builds && ["a", "b", "c"].contains(&name.as_str());
+let config = layout.config(&name, builds);
             let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name.as_str());
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
-            let locating = layout.locator(["a", "b", "c"].contains(&name.as_str()) && rollups);
-            let locator = Locator::start(locating, ledger.clone(), store.clone(), peers.clone(), &mut routes);
-            let node = Holdings::start(config, ledger, store.clone(), locator, peers, &mut routes);
+            let locator = Locator::start(layout.locator(builds), ledger.clone(), store.clone(), peers.clone(), &mut routes);
+            upkeep = upkeep.or(builds.then(|| Upkeep::start(layout.upkeep(), ledger.clone(), store.clone())));
+            let reading = (config.cache_bytes, [config.look_up_silence, config.scan_silence]);
+            let accounts = accounts::Reader::start(reading, ledger.clone(), store.clone(), locator.clone(), peers.clone(), &mut routes);
+            let node = Holdings::start(config, ledger, store.clone(), locator, accounts, peers, &mut routes);
             nodes.extend((!lags).then_some(node));
             _servers.push(routes.serve(listener, &credentials).unwrap());
         }
         let (blocks, pinned) = Default::default();
-        Self { sim, ledger, store, nodes, blocks, pinned, layout, tip: None, silent: Vec::new(), _servers, _dir: dir }
+        Self { sim, ledger, store, nodes, blocks, pinned, layout, upkeep, tip: None, silent: Vec::new(), _servers, _dir: dir }
     }
 
     /// Registers a store that never answers, or moves a node to such an address. It stays listed as up.
@@ -248,39 +256,18 @@ impl World {
         let view = self.view();
         let blocks = &self.blocks[span.start as usize..span.end as usize];
         let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
-        // Every other segment is sealed as backfill does it.
-        let seal = |view: &View| {
-            let (decoders, indexer) =
-                ([Decoder::of(&view.decoders, view.decoders.active).unwrap()], Indexer::new(view));
-            let is_watched = (span.start / 64).is_multiple_of(2);
-            let mut sealer = if is_watched {
-                Sealer::watching(&decoders, 0, indexer.watch(), None)
-            } else {
-                Sealer::new(&decoders, 0)
-            };
-            blocks.iter().for_each(|block| sealer.push(block).unwrap());
-            sealer.finish(&[]).unwrap()
-        };
-        let index = |view: &View, sealed: &Sealed| {
-            Indexer::new(view).index(span, view.decoders.active, &sealed.transfers, None).unwrap()
-        };
-        let sealed = seal(&view);
-        let indexed = match (self.layout, span.start % 7, self.pinned.first()) {
-            (Layout::Uneven, 0, _) => None,
-            (Layout::Uneven, 1, Some((earlier, _))) => Some(index(earlier, &seal(earlier))),
-            _ => Some(index(&view, &sealed)),
-        };
-        let [records, events, index] = [(); 3].map(|()| grant.next_name());
-        let segment = Segment {
-            summary: sealed.summary,
-            records,
-            events,
-            decodings: [(view.decoders.active, sealed.outcomes[0].decoding(events))].into(),
-            index: indexed.as_ref().map(|indexed| indexed.entry(index)),
-        };
-        let bytes = [sealed.records, sealed.events];
-        let bytes = bytes.into_iter().chain(indexed.map(|indexed| indexed.bytes));
-        let files = [records, events, index].into_iter().zip(bytes).collect();
+        let (version, decoders) = (view.decoders.active, [Decoder::of(&view.decoders, view.decoders.active).unwrap()]);
+        let mut sealer = Sealer::new(&decoders, 0);
+        blocks.iter().for_each(|block| sealer.push(block).unwrap());
+        let (sealed, [records, events]) = (sealer.finish(&[]).unwrap(), [(); 2].map(|()| grant.next_name()));
+        let decodings = [(version, sealed.outcomes[0].decoding(events))].into();
+        let mut segment = Segment { summary: sealed.summary, records, events, decodings, legs: None, index: None };
+        // Every other segment comes with its legs, as a worker's does. The rest are as an earlier release left them.
+        for batch in (span.start / 64).is_multiple_of(2).then(|| legs(&view, span, &sealed.transfers)).into_iter().flatten() {
+            segment.set_fingerprint(batch.family, Some(batch.fingerprint));
+            self.upkeep.as_ref().map(|upkeep| upkeep.offer(batch, self.blocks[span.last() as usize].header.hash()));
+        }
+        let files = vec![(records, sealed.records), (events, sealed.events)];
         (self.store.put(files, Priority::Bulk).await.unwrap(), segment)
     }
 
@@ -362,18 +349,33 @@ impl World {
         }
     }
 
-    /// Gives a segment a file of the index that is made from changed transfers.
-    pub async fn misindex(&self, span: Span, change: impl FnOnce(&mut Transfers)) -> FileId {
-        let (grant, view) = (self.grant(Some(Task::Index(IndexTask::Segment(span)))).await, self.view());
-        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
-        let reader = Reader::new(&*self.store, &view, &view.log.segments[&span.start]);
-        let mut transfers = reader.transfers(&decoder, span, None).await.unwrap();
-        change(&mut transfers);
-        let (indexed, name) =
-            (Indexer::new(&view).index(span, decoder.version(), &transfers, None).unwrap(), grant.next_name());
-        let files = self.store.put(vec![(name, indexed.bytes.clone())], Priority::Bulk).await.unwrap();
-        grant.commit(files, Work::Index(IndexWork::Segment(indexed.entry(name)))).await.unwrap();
-        name
+    /// Makes a run of each family over some whole segments, from changed transfers. The spans rise.
+    pub async fn index(&self, spans: &[Span], change: impl Fn(&mut Transfers)) {
+        let view = self.view();
+        let (decoder, mut batches) = (Decoder::of(&view.decoders, view.decoders.active).unwrap(), Vec::new());
+        for segment in spans.iter().flat_map(|&span| view.log.segments_in(span)) {
+            let read = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
+            let mut transfers = read.unwrap();
+            change(&mut transfers);
+            batches.extend(legs(&view, segment.span(), &transfers));
+        }
+        let cover = runs::Spans::union(spans.to_vec()).0;
+        for (family, batches) in batches.into_iter().map(|batch| (batch.family, batch)).into_group_map() {
+            let measured = |it: &format::Batch| {
+                let (outside, generation) = (Default::default(), view.index_generation);
+                Measured { segment: it.span, part: it.span, inside: it.fingerprint, outside, generation }
+            };
+            let measured = batches.iter().map(measured).collect();
+            let (shape, built) = format::build(batches, 1, &view.contracts).unwrap();
+            let grant = self.grant(Some(Task::Accounts(family, RunTask::Build))).await;
+            let files = built.files.into_iter().map(|bytes| (grant.next_name(), bytes)).collect();
+            let files = self.store.put(files, Priority::Bulk).await.unwrap();
+            let (shards, checksum) = (files.iter().map(|file| file.id).collect(), built.read_back);
+            let runs = RunWork::Run(Run { cover: cover.clone(), shape, shards, checksum });
+            let work = AccountsWork { runs, contracts: view.contracts.version(), measured };
+            grant.commit(files, Work::Accounts(Box::new(work))).await.unwrap();
+            grant.release().await;
+        }
     }
 
     /// Registers an ABI, and decodes every segment with it, so that it takes over.
@@ -405,61 +407,46 @@ impl World {
         self.store.store.lose(file);
     }
 
-    /// A node counts only what has changed since it last looked, and must agree with a walk of all history.
-    pub async fn backlog(&self) -> u64 {
-        loop {
-            let (view, counted) = (self.view(), self.nodes[0].backlog().await);
-            if view.revision == self.view().revision {
-                assert_eq!(counted, holdings_index::backlog(&view, SEGMENTS_PER_ROLLUP));
-                return counted;
+    pub fn files_of_runs(&self) -> Vec<FileId> {
+        let view = self.view();
+        view.accounts.iter().flat_map(|(_, runs)| runs.by_id.values()).flat_map(|run| run.shards.clone()).collect()
+    }
+
+    pub fn files_of_sums(&self) -> Vec<FileId> {
+        Vec::new()
+    }
+
+    pub fn has_sums(&self, fund: &str) -> bool {
+        false
+    }
+
+    /// How many segments' files have been read since this was last asked.
+    pub fn segments_read(&self) -> usize {
+        let read = std::mem::take(&mut *self.store.files_read.lock());
+        self.view().log.segments.values().filter(|segment| segment.files().any(|file| read.contains(&file))).count()
+    }
+
+    /// Waits for the runs, the locator and the stored sums. No range may be missing.
+    pub async fn until_indexed(&self) {
+        // Patient nodes merge nothing for an hour.
+        let owed = |view: View| match self.layout {
+            Layout::Patient => {
+                let has_hole = |(family, end): (Family, _)| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_some();
+                locator::holes(&view) > 0 || view.families().into_iter().any(has_hole)
             }
-        }
-    }
-
-    /// The spans whose rollups or patches fail the audit.
-    pub async fn audit_above(&self) -> Vec<Span> {
-        self.audit(None).await.0
-    }
-
-    /// The segments that have an emitter which no list has in time.
-    pub async fn audit_lists(&self) -> Vec<Span> {
-        self.audit(Some(Default::default())).await.0
-    }
-
-    /// Audits the lists, or else the rollups and patches. Gives the spans that fail, and the segments that need a lost file.
-    pub async fn audit(&self, lists: Option<holdings_index::Listed>) -> (Vec<Span>, Vec<Span>) {
-        let (view, mut failed, mut unchecked) = (self.view(), Vec::new(), Vec::new());
-        let (decoder, depth) =
-            (Decoder::of(&view.decoders, view.decoders.active).unwrap(), holdings_index::Depth::Full);
-        for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
-            let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
-            let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
-            let verdict = match &lists {
-                Some(lists) => lists.audit(&*self.store, &view, segment.span(), transfers, depth).await,
-                None => holdings_index::audit_above(&*self.store, &view, segment.span(), transfers, depth).await,
-            };
-            match verdict {
-                Ok(verdict) => failed.extend(verdict.err().map(|mismatch| mismatch.0)),
-                Err(error) => {
-                    let mut lost = view.files.all().keys().filter(|&&file| view.file_loss(file).is_some());
-                    assert!(lost.any(|file| error.to_string().contains(&file.to_string())), "{error}");
-                    unchecked.push(segment.span());
-                }
-            }
-        }
-        (failed, unchecked)
-    }
-
-    /// It waits for the locator too, unless a range is missing: the locator waits for that.
-    pub async fn until_rolled_up(&self) {
-        // A patient locator merges nothing for an hour.
-        let owed = if self.layout == Layout::Patient { locator::holes } else { locator::backlog };
-        let unlocated = |view: View| view.log.watermark_end() == view.log.frontier && owed(&view) > 0;
-        let rolled_up = async {
-            while self.backlog().await > 0 || unlocated(self.view()) {
+            _ => locator::backlog(&view) + accounts::backlog(&view) > 0,
+        };
+        let indexed = async {
+            while owed(self.view()) || self.nodes[0].backlog().await > 0 {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(Duration::from_secs(120), rolled_up).await.expect("the rollups catch up");
+        tokio::time::timeout(Duration::from_secs(120), indexed).await.expect("the indexes catch up");
     }
+}
+
+fn legs(view: &View, span: Span, transfers: &Transfers) -> [format::Batch; 2] {
+    let mut collector = Collector::new(&view.contracts, view.decoders.active);
+    collector.add(transfers);
+    collector.finish(span, None)
 }
