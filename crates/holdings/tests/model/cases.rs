@@ -296,13 +296,15 @@ async fn nothing_that_came_from_a_discarded_run_is_answered_again() {
         let funds = [("oak".into(), others.chain([owns(ONE, 0, None)]).collect())].into();
         world.ledger.apply(Command::ImportFunds(funds)).unwrap();
         let (span, ranges) = (Span::new(64, 128), world.open_ranges(66));
-        // The workers build no run of a hole that borders on a range which is still to come.
+        // Reads are held back, so that no worker builds the right run first.
+        let stalled = world.store.gate.write().await;
         world.store_range(span).await;
         let misread = |transfers: &mut segment::Transfers| {
             transfers.undecoded.clear();
             transfers.rows.iter_mut().for_each(|row| row.amount = U256::from(7));
         };
         world.index(&[span], misread).await;
+drop(stalled);
         for other in ranges.into_iter().filter(|&other| other != span) {
             world.store_range(other).await;
         }

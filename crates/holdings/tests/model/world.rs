@@ -3,7 +3,7 @@
 use crate::lagging::Lagging;
 use async_trait::async_trait;
 use bytes::Bytes;
-use corvid::{Block, Height, Span, VerifiedBlock};
+use corvid::{Block, Height, Span};
 use corvid_sim::{Profile, Simulator};
 use accounts::format::{self, Collector};
 use accounts::{Family, Upkeep};
@@ -17,7 +17,7 @@ use ledger::{
 use itertools::Itertools;
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use segment::{Decoder, Reader, Sealer, Transfers};
+use segment::{Decoder, Sealed, Sealer, Transfers};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -252,14 +252,18 @@ let config = layout.config(&name, builds);
         Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), task).await.unwrap()
     }
 
+    fn seal(&self, view: &View, span: Span) -> Sealed {
+        let decoders = [Decoder::of(&view.decoders, view.decoders.active).unwrap()];
+        let mut sealer = Sealer::new(&decoders, 0);
+        for block in &self.blocks[span.start as usize..span.end as usize] {
+            sealer.push(&block.clone().verify().unwrap()).unwrap();
+        }
+        sealer.finish(&[]).unwrap()
+    }
+
     async fn store_segment(&self, grant: &Grant, span: Span) -> (Vec<File>, Segment) {
         let view = self.view();
-        let blocks = &self.blocks[span.start as usize..span.end as usize];
-        let blocks: Vec<VerifiedBlock> = blocks.iter().map(|block| block.clone().verify().unwrap()).collect();
-        let (version, decoders) = (view.decoders.active, [Decoder::of(&view.decoders, view.decoders.active).unwrap()]);
-        let mut sealer = Sealer::new(&decoders, 0);
-        blocks.iter().for_each(|block| sealer.push(block).unwrap());
-        let (sealed, [records, events]) = (sealer.finish(&[]).unwrap(), [(); 2].map(|()| grant.next_name()));
+        let (version, sealed, [records, events]) = (view.decoders.active, self.seal(&view, span), [(); 2].map(|()| grant.next_name()));
         let decodings = [(version, sealed.outcomes[0].decoding(events))].into();
         let mut segment = Segment { summary: sealed.summary, records, events, decodings, legs: None, index: None };
         // Every other segment comes with its legs, as a worker's does. The rest are as an earlier release left them.
@@ -352,10 +356,9 @@ let config = layout.config(&name, builds);
     /// Makes a run of each family over some whole segments, from changed transfers. The spans rise.
     pub async fn index(&self, spans: &[Span], change: impl Fn(&mut Transfers)) {
         let view = self.view();
-        let (decoder, mut batches) = (Decoder::of(&view.decoders, view.decoders.active).unwrap(), Vec::new());
+        let mut batches = Vec::new();
         for segment in spans.iter().flat_map(|&span| view.log.segments_in(span)) {
-            let read = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
-            let mut transfers = read.unwrap();
+            let mut transfers = self.seal(&view, segment.span()).transfers;
             change(&mut transfers);
             batches.extend(legs(&view, segment.span(), &transfers));
         }
