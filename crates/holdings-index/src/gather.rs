@@ -3,7 +3,7 @@
 use crate::HoldingsError;
 use crate::cache::Definitions;
 use crate::definition::{Definition, Name, key_of_fund};
-use crate::direct::{Direct, first_of};
+use crate::direct::{Direct, Room, first_of};
 use crate::order::{Detail, Extent, Focus};
 use crate::section::Excerpt;
 use crate::shared::Shared;
@@ -36,11 +36,12 @@ pub struct Limits {
     pub shared_stakes: usize,
     /// How long a question waits for that before it is told that the answer is not ready.
     pub patience: Duration,
+    pub room: Room,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { shard_bytes: 256 << 10, shared_stakes: SHARED_STAKES, patience: Duration::from_secs(5) }
+        Self { shard_bytes: 256 << 10, shared_stakes: SHARED_STAKES, patience: Duration::from_secs(5), room: Room::default() }
     }
 }
 
@@ -97,7 +98,7 @@ pub struct Gatherer {
 impl Gatherer {
     pub fn new(accounts: Arc<accounts::Reader>, sums: Arc<Sums>, cache_bytes: u64, limits: Limits) -> Self {
         let definitions = Arc::new(Definitions::new(cache_bytes / 4));
-        let shared = Arc::new(Shared::new(accounts.clone(), cache_bytes as usize / 4 * 3, limits.patience));
+        let shared = Arc::new(Shared::new(accounts.clone(), cache_bytes as usize / 4 * 3, limits));
         Self { accounts, sums, limits, definitions, shared }
     }
 
@@ -193,7 +194,7 @@ impl Gatherer {
 
     fn direct<'a>(&'a self, order: &'a Order, definitions: &'a [Arc<Definition>], extent: Extent) -> Direct<'a> {
         let Order { view, focus, .. } = order;
-        Direct { accounts: &self.accounts, view, definitions, extent, focus, is_background: false }
+        Direct { accounts: &self.accounts, view, definitions, extent, focus, room: self.limits.room, is_background: false }
     }
 
     fn is_shared(&self, definition: &Definition) -> bool {

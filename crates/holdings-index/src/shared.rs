@@ -4,6 +4,7 @@
 
 use crate::definition::{Definition, Key};
 use crate::direct::Direct;
+use crate::gather::Limits;
 use crate::order::{Detail, Extent, Focus};
 use crate::section::{self, Excerpt};
 use crate::{HoldingsError, cpu};
@@ -59,13 +60,13 @@ impl Piece {
 pub struct Shared {
     accounts: Arc<accounts::Reader>,
     most_bytes: usize,
-    patience: Duration,
+    limits: Limits,
     pieces: Mutex<Vec<Piece>>,
 }
 
 impl Shared {
-    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, patience: Duration) -> Self {
-        Self { accounts, most_bytes, patience, pieces: Mutex::default() }
+    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, limits: Limits) -> Self {
+        Self { accounts, most_bytes, limits, pieces: Mutex::default() }
     }
 
     /// They have at least what takes effect by `until`. If they are not ready in time, the work goes on.
@@ -82,7 +83,7 @@ impl Shared {
             outcomes.push(outcome);
             rest.span.start = end;
         }
-        let all = timeout(self.patience, try_join_all(outcomes)).await.map_err(|_| not_ready())??.concat();
+        let all = timeout(self.limits.patience, try_join_all(outcomes)).await.map_err(|_| not_ready())??.concat();
         let bytes = all.iter().map(|it| it.section.len()).sum::<usize>() / extent.tokens.in_whole();
         let cut = move |it: Excerpt| Ok(Excerpt { section: section::cut(it.section, extent.tokens)?, ..it });
         cpu::compute(bytes, extent.tokens, move || all.into_iter().map(cut).collect()).await
@@ -115,9 +116,10 @@ impl Shared {
         let until = definition.edges().filter(|&edge| edge > until).min().map_or(Height::MAX, |next| next - 1);
 
         let (accounts, view, definitions) = (self.accounts.clone(), view.clone(), [definition.clone()]);
-        let work = tokio::spawn(async move {
+        let room = self.limits.room;
+let work = tokio::spawn(async move {
             let (accounts, view, definitions, focus) = (&*accounts, &view, &definitions, &Focus::until(until));
-            Ok(Direct { accounts, view, definitions, extent, focus, is_background: false }.excerpts().await?.remove(0))
+            Ok(Direct { accounts, view, definitions, extent, focus, room, is_background: false }.excerpts().await?.remove(0))
         });
         let outcome = work.map(|it| it.unwrap_or_else(|error| Err(HoldingsError::Unavailable(error.to_string()))));
         let (outcome, this) = (outcome.boxed().shared(), self.clone());

@@ -6,9 +6,6 @@ use crate::section::{SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, U256};
 
-/// So many are sorted together. They take 18 MB.
-const MOST_DRAFTS: usize = 1 << 17;
-
 struct Draft {
     token: Address,
     item: Option<U256>,
@@ -17,19 +14,21 @@ struct Draft {
 
 pub struct Drafts {
     extent: Extent,
+    /// So many are sorted together.
+    most: usize,
     drafts: Vec<Draft>,
     sections: Vec<Bytes>,
 }
 
 impl Drafts {
-    pub fn new(extent: Extent) -> Self {
-        Self { extent, drafts: Vec::new(), sections: Vec::new() }
+    pub fn new(extent: Extent, most: usize) -> Self {
+        Self { extent, most, drafts: Vec::new(), sections: Vec::new() }
     }
 
     #[inline]
     pub fn push(&mut self, token: Address, item: Option<U256>, posting: Posting) {
         self.drafts.push(Draft { token, item, posting });
-        if self.drafts.len() == MOST_DRAFTS {
+        if self.drafts.len() == self.most {
             self.write();
         }
     }
@@ -41,7 +40,7 @@ impl Drafts {
     }
 
     fn write(&mut self) {
-        let Self { extent, drafts, sections } = self;
+        let Self { extent, drafts, sections, .. } = self;
         // Tokens seldom share their first 32 bits, and whole words sort several times faster than addresses.
         let mut order = Vec::from_iter(drafts.iter().zip(0..).map(|(it, nth)| rank(&it.token).0 >> 32 << 32 | nth));
         order.sort_unstable();

@@ -22,16 +22,9 @@ use ledger::{Contracts, Ownership, View};
 use std::sync::Arc;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// The stored legs of one window, for each core. Summing them takes up to five times as much.
-const WINDOW_BYTES_PER_CORE: usize = 64 << 20;
-
-/// A window ends once one wallet has about so many legs in it.
-const WINDOW_LEGS: u64 = 1 << 20;
-
 /// A fund's busiest wallet is taken to have so many times the mean of its wallets' legs.
 const BUSIEST_SHARE: u64 = 16;
 
-const WALLETS_PER_READ: usize = 2048;
 const READS_AT_ONCE: usize = 8;
 
 /// Wallets are read in the order of so many bits of their shards, so that no shard is gone through for many reads.
@@ -50,7 +43,27 @@ pub async fn excerpts_in_background(
     definitions: &[Arc<Definition>],
     extent: Extent,
 ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
-    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, is_background: true }.excerpts().await
+    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, room: Room::default(), is_background: true }.excerpts().await
+}
+
+/// How much is worked on at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// The stored legs of one window. Summing them takes up to five times as much.
+    pub window_bytes: usize,
+    /// A window ends once one wallet has about so many legs in it.
+    pub wallet_legs: u64,
+    pub wallets_per_read: usize,
+    /// Another thread pays for so much of stored legs.
+    pub bytes_per_thread: usize,
+    /// The postings that a thread sorts together, at 140 bytes each.
+    pub drafts: usize,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { window_bytes: runtime::cores() * (64 << 20), wallet_legs: 1 << 20, wallets_per_read: 2048, bytes_per_thread: 512 << 10, drafts: 1 << 17 }
+    }
 }
 
 pub struct Direct<'a> {
@@ -59,6 +72,7 @@ pub struct Direct<'a> {
     pub definitions: &'a [Arc<Definition>],
     pub extent: Extent,
     pub focus: &'a Focus,
+    pub room: Room,
     pub is_background: bool,
 }
 
@@ -67,6 +81,7 @@ pub struct Direct<'a> {
 struct Terms {
     extent: Extent,
     focus: Focus,
+    room: Room,
     /// Whether what wallets bring and take is left unsummed, so that the postings can be cut at any block.
     carries_each_leg: bool,
 }
@@ -102,8 +117,8 @@ impl Direct<'_> {
         let (terms, mut all) = (self.terms(), vec![Vec::new(); self.definitions.len()]);
         let (wallets, mut rest, mut width) = (self.wallets(&terms), self.extent.span, u64::MAX);
         while !rest.is_empty() {
-            let window = self.read(&wallets, first_of(rest, width), self.detail(&terms, WINDOW_LEGS)).await?;
-            let (span, has_room) = (window.want.span, window.bytes < most_bytes() / 2);
+            let window = self.read(&wallets, first_of(rest, width), self.detail(&terms, self.room.wallet_legs)).await?;
+            let (span, has_room) = (window.want.span, window.bytes < self.room.window_bytes / 2);
             (rest.start, width) = (span.end, span.len().saturating_mul(if has_room { 2 } else { 1 }));
             all = self.translate(window, terms.clone(), all).await?;
         }
@@ -126,7 +141,7 @@ impl Direct<'_> {
 
     fn terms(&self) -> Terms {
         let carries_each_leg = self.is_background && self.extent.detail == Detail::Legs;
-        Terms { extent: self.extent, focus: self.focus.clone(), carries_each_leg }
+        Terms { extent: self.extent, focus: self.focus.clone(), room: self.room, carries_each_leg }
     }
 
     fn wallets(&self, terms: &Terms) -> Vec<Address> {
@@ -136,7 +151,7 @@ impl Direct<'_> {
             wallets.sort_unstable();
             wallets.dedup();
         }
-        if wallets.len() > WALLETS_PER_READ {
+        if wallets.len() > self.room.wallets_per_read {
             wallets.sort_by_cached_key(|wallet| shard_of(wallet, SHARD_BITS));
         }
         wallets
@@ -166,7 +181,7 @@ impl Direct<'_> {
             match self.try_read(wallets, &want, &mut turn).await? {
                 Attempt::Read(window) => return Ok(Window { _turn: turn, ..window }),
                 Attempt::Exceeds(bytes) => {
-                    want.span = first_of(want.span, want.span.len() / (bytes / most_bytes() + 1) as u64)
+                    want.span = first_of(want.span, want.span.len() / (bytes / self.room.window_bytes + 1) as u64)
                 }
                 Attempt::NeedsTurn => turn = LARGE_WINDOWS.acquire().await.ok(),
             }
@@ -181,14 +196,14 @@ impl Direct<'_> {
     ) -> Result<Attempt, HoldingsError> {
         let (Self { accounts, view, .. }, family) = (self, self.extent.family);
         let read = |start: usize| {
-            let some = &wallets[start..wallets.len().min(start + WALLETS_PER_READ)];
+            let some = &wallets[start..wallets.len().min(start + self.room.wallets_per_read)];
             let found = match self.is_background {
                 true => accounts.read_in_background(view, family, some, want.clone()).boxed(),
                 false => accounts.read(view, family, some, want.clone()).boxed(),
             };
             found.map(move |found| found.map(|found| (some, found)))
         };
-        let mut reads = stream::iter((0..wallets.len()).step_by(WALLETS_PER_READ))
+        let mut reads = stream::iter((0..wallets.len()).step_by(self.room.wallets_per_read))
             .map(read)
             .buffer_unordered(READS_AT_ONCE)
             .boxed();
@@ -202,8 +217,8 @@ impl Direct<'_> {
             let dictionary = window.contracts.len() as u32;
             window.contracts.push(found.contracts);
             window.slices.extend(found.slices.into_iter().map(|(nth, slice)| (some[nth as usize], dictionary, slice)));
-            if done < wallets.len() && window.bytes > most_bytes() && want.span.len() > 1 {
-                return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + most_bytes() / 2));
+            if done < wallets.len() && window.bytes > self.room.window_bytes && want.span.len() > 1 {
+                return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + self.room.window_bytes / 2));
             }
             if window.bytes > LARGE_WINDOW_BYTES && turn.is_none() && !self.is_background {
                 let Ok(free) = LARGE_WINDOWS.try_acquire() else { return Ok(Attempt::NeedsTurn) };
@@ -234,10 +249,6 @@ impl Direct<'_> {
         };
         if is_background { cpu::in_background(work).await } else { cpu::compute(bytes, TokenRange::ALL, work).await }
     }
-}
-
-fn most_bytes() -> usize {
-    WINDOW_BYTES_PER_CORE * runtime::cores()
 }
 
 /// Its first `blocks`, and at least one.

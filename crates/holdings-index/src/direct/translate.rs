@@ -22,12 +22,6 @@ use ledger::Ownership;
 /// A byte of stored legs is about as much work as so many of a section.
 pub const GROWTH: usize = 4;
 
-/// Another thread pays for so much of stored legs.
-const BYTES_PER_THREAD: usize = 512 << 10;
-
-/// The most sums that are kept of what one wallet brings and takes, before their postings are drafted.
-const MOST_CARRIED: usize = 1 << 16;
-
 /// One wallet's stakes, and the place of one of its slices.
 type Task<'a> = (&'a [Ownership], usize);
 
@@ -41,10 +35,10 @@ pub fn add(
 ) -> Result<Vec<Excerpt>, HoldingsError> {
     let tasks = tasks(definition, window, terms);
     let bytes: usize = tasks.iter().map(|&(_, nth)| window.slices[nth].2.bytes()).sum();
-    let threads = (bytes / BYTES_PER_THREAD).clamp(1, most_threads);
+    let threads = (bytes / terms.room.bytes_per_thread).clamp(1, most_threads);
     let repeats = repeats(&tasks, window, terms, threads)?;
     let drafted = share(threads.min(tasks.len()), tasks.iter(), |tasks| {
-        let (drafts, (carried, contested)) = (Drafts::new(terms.extent), Default::default());
+        let (drafts, (carried, contested)) = (Drafts::new(terms.extent, terms.room.drafts), Default::default());
         let mut drafting = Drafting { terms, repeats: &repeats, stakes: &[], drafts, carried, contested };
         for &(stakes, nth) in tasks {
             drafting.turn_to(stakes);
@@ -228,7 +222,7 @@ impl<'a> Drafting<'a> {
             }
         } else {
             self.carried.entry(((token, item, form), edge)).and_modify(|sum| sum.add(&change)).or_insert(change);
-            if self.carried.len() == MOST_CARRIED {
+            if self.carried.len() >= self.terms.room.drafts / 2 {
                 self.draft_carried();
             }
         }

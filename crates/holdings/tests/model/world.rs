@@ -14,6 +14,7 @@ use ledger::{
     Abi, COPIES, Command, CopyName, File, FileCopy, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger,
     Node, NodeInfo, Roles, Segment, Task, View, Work,
 };
+use holdings_index::direct::Room;
 use itertools::Itertools;
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -98,7 +99,11 @@ impl Layout {
         // These chains are tiny, and should still have large funds. Nodes need not agree on which those are.
         let limits = match node {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
-            _ => Limits { shared_stakes: 8, shard_bytes: if node == "a" { 512 } else { 4096 }, ..Limits::default() },
+            "a" => Limits { shared_stakes: 8, shard_bytes: 512, ..Limits::default() },
+_ => {
+let room = Room { window_bytes: 64 << 10, wallet_legs: 2000, wallets_per_read: 5, bytes_per_thread: 8 << 10, drafts: 300 };
+Limits { shared_stakes: 20, shard_bytes: 4096, room, ..Limits::default() }
+}
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
