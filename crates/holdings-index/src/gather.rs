@@ -41,7 +41,12 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { shard_bytes: 256 << 10, shared_stakes: SHARED_STAKES, patience: Duration::from_secs(5), room: Room::default() }
+        Self {
+            shard_bytes: 256 << 10,
+            shared_stakes: SHARED_STAKES,
+            patience: Duration::from_secs(5),
+            room: Room::default(),
+        }
     }
 }
 
@@ -194,7 +199,15 @@ impl Gatherer {
 
     fn direct<'a>(&'a self, order: &'a Order, definitions: &'a [Arc<Definition>], extent: Extent) -> Direct<'a> {
         let Order { view, focus, .. } = order;
-        Direct { accounts: &self.accounts, view, definitions, extent, focus, room: self.limits.room, is_background: false }
+        Direct {
+            accounts: &self.accounts,
+            view,
+            definitions,
+            extent,
+            focus,
+            room: self.limits.room,
+            is_background: false,
+        }
     }
 
     fn is_shared(&self, definition: &Definition) -> bool {

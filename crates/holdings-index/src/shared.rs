@@ -117,9 +117,12 @@ impl Shared {
 
         let (accounts, view, definitions) = (self.accounts.clone(), view.clone(), [definition.clone()]);
         let room = self.limits.room;
-let work = tokio::spawn(async move {
+        let work = tokio::spawn(async move {
             let (accounts, view, definitions, focus) = (&*accounts, &view, &definitions, &Focus::until(until));
-            Ok(Direct { accounts, view, definitions, extent, focus, room, is_background: false }.excerpts().await?.remove(0))
+            Ok(Direct { accounts, view, definitions, extent, focus, room, is_background: false }
+                .excerpts()
+                .await?
+                .remove(0))
         });
         let outcome = work.map(|it| it.unwrap_or_else(|error| Err(HoldingsError::Unavailable(error.to_string()))));
         let (outcome, this) = (outcome.boxed().shared(), self.clone());

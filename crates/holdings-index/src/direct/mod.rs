@@ -43,7 +43,9 @@ pub async fn excerpts_in_background(
     definitions: &[Arc<Definition>],
     extent: Extent,
 ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
-    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, room: Room::default(), is_background: true }.excerpts().await
+    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, room: Room::default(), is_background: true }
+        .excerpts()
+        .await
 }
 
 /// How much is worked on at once.
@@ -62,7 +64,13 @@ pub struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { window_bytes: runtime::cores() * (64 << 20), wallet_legs: 1 << 20, wallets_per_read: 2048, bytes_per_thread: 512 << 10, drafts: 1 << 17 }
+        Self {
+            window_bytes: runtime::cores() * (64 << 20),
+            wallet_legs: 1 << 20,
+            wallets_per_read: 2048,
+            bytes_per_thread: 512 << 10,
+            drafts: 1 << 17,
+        }
     }
 }
 

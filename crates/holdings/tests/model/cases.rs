@@ -304,7 +304,7 @@ async fn nothing_that_came_from_a_discarded_run_is_answered_again() {
             transfers.rows.iter_mut().for_each(|row| row.amount = U256::from(7));
         };
         world.index(&[span], misread).await;
-drop(stalled);
+        drop(stalled);
         for other in ranges.into_iter().filter(|&other| other != span) {
             world.store_range(other).await;
         }
@@ -324,7 +324,7 @@ drop(stalled);
         };
         all_answer(7, 0).await;
         let file = Some(world.view().log.segments[&span.start].events);
-world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
+        world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
         all_answer(9, 1).await;
         if builds {
             world.until_indexed().await;

@@ -127,8 +127,13 @@ async fn balances_need_no_events_for_any_wallet_or_for_a_fund_that_is_new_or_rep
     world.store.files_read.lock().clear();
     for as_of in [1, 2].map(|version| world.as_of(HISTORY - 1, FundsVersion(version))) {
         let funds = as_of.view.funds.iter(as_of.funds).map(|(name, stakes)| (Subject::Fund(name.into()), stakes));
-        for (node, (subject, stakes)) in world.nodes.iter().zip(funds.chain([(Subject::Wallet(wallet.wallet), [wallet].into())])) {
-            assert_eq!(holdings_of(node, &as_of, &subject).await, Naive::new(&stakes, &transfers).holdings(as_of.block));
+        for (node, (subject, stakes)) in
+            world.nodes.iter().zip(funds.chain([(Subject::Wallet(wallet.wallet), [wallet].into())]))
+        {
+            assert_eq!(
+                holdings_of(node, &as_of, &subject).await,
+                Naive::new(&stakes, &transfers).holdings(as_of.block)
+            );
             node.statement(&as_of, &subject, 5000).await.unwrap();
         }
     }

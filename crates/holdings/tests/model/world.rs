@@ -1,21 +1,21 @@
 //! A small cluster in one process, fed with a simulated chain by hand.
 
 use crate::lagging::Lagging;
+use accounts::format::{self, Collector};
+use accounts::{Family, Upkeep};
 use async_trait::async_trait;
 use bytes::Bytes;
 use corvid::{Block, Height, Span};
 use corvid_sim::{Profile, Simulator};
-use accounts::format::{self, Collector};
-use accounts::{Family, Upkeep};
 use holdings::{AsOf, Config, Holdings, Limits, SumsConfig};
+use holdings_index::direct::Room;
+use itertools::Itertools;
 use ledger::accounts::{AccountsWork, Measured, Run};
 use ledger::runs::{RunTask, RunWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileCopy, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger,
     Node, NodeInfo, Roles, Segment, Task, View, Work,
 };
-use holdings_index::direct::Room;
-use itertools::Itertools;
 use locator::Locator;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use segment::{Decoder, Sealed, Sealer, Transfers};
@@ -79,7 +79,7 @@ pub enum Layout {
     /// The same, and no work is begun twice however slow the machine, or forgotten, so that reads can be counted.
     Patient,
     /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions. One
-    /// begins every call's work twice. 
+    /// begins every call's work twice.
     Uneven,
 }
 
@@ -91,8 +91,12 @@ impl Layout {
     }
 
     fn upkeep(self) -> runs::Config {
-        let usual = runs::Config { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..accounts::upkeep_config(1) };
-        runs::Config { quiet: if self == Layout::Patient { Duration::from_secs(3600) } else { Duration::ZERO }, ..usual }
+        let usual =
+            runs::Config { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..accounts::upkeep_config(1) };
+        runs::Config {
+            quiet: if self == Layout::Patient { Duration::from_secs(3600) } else { Duration::ZERO },
+            ..usual
+        }
     }
 
     fn config(self, node: &str, builds: bool) -> Config {
@@ -100,10 +104,16 @@ impl Layout {
         let limits = match node {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
             "a" => Limits { shared_stakes: 8, shard_bytes: 512, ..Limits::default() },
-_ => {
-let room = Room { window_bytes: 64 << 10, wallet_legs: 2000, wallets_per_read: 5, bytes_per_thread: 8 << 10, drafts: 300 };
-Limits { shared_stakes: 20, shard_bytes: 4096, room, ..Limits::default() }
-}
+            _ => {
+                let room = Room {
+                    window_bytes: 64 << 10,
+                    wallet_legs: 2000,
+                    wallets_per_read: 5,
+                    bytes_per_thread: 8 << 10,
+                    drafts: 300,
+                };
+                Limits { shared_stakes: 20, shard_bytes: 4096, room, ..Limits::default() }
+            }
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
@@ -198,19 +208,40 @@ impl World {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
             let name = ledger.vitals().node().as_str().to_owned();
             let builds = builds && ["a", "b", "c"].contains(&name.as_str());
-let config = layout.config(&name, builds);
+            let config = layout.config(&name, builds);
             let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name.as_str());
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
-            let locator = Locator::start(layout.locator(builds), ledger.clone(), store.clone(), peers.clone(), &mut routes);
+            let locator =
+                Locator::start(layout.locator(builds), ledger.clone(), store.clone(), peers.clone(), &mut routes);
             upkeep = upkeep.or(builds.then(|| Upkeep::start(layout.upkeep(), ledger.clone(), store.clone())));
             let reading = (config.cache_bytes, [config.look_up_silence, config.scan_silence]);
-            let accounts = accounts::Reader::start(reading, ledger.clone(), store.clone(), locator.clone(), peers.clone(), &mut routes);
+            let accounts = accounts::Reader::start(
+                reading,
+                ledger.clone(),
+                store.clone(),
+                locator.clone(),
+                peers.clone(),
+                &mut routes,
+            );
             let node = Holdings::start(config, ledger, store.clone(), locator, accounts, peers, &mut routes);
             nodes.extend((!lags).then_some(node));
             _servers.push(routes.serve(listener, &credentials).unwrap());
         }
         let (blocks, pinned) = Default::default();
-        Self { sim, ledger, store, nodes, blocks, pinned, layout, upkeep, tip: None, silent: Vec::new(), _servers, _dir: dir }
+        Self {
+            sim,
+            ledger,
+            store,
+            nodes,
+            blocks,
+            pinned,
+            layout,
+            upkeep,
+            tip: None,
+            silent: Vec::new(),
+            _servers,
+            _dir: dir,
+        }
     }
 
     /// Registers a store that never answers, or moves a node to such an address. It stays listed as up.
@@ -268,11 +299,14 @@ let config = layout.config(&name, builds);
 
     async fn store_segment(&self, grant: &Grant, span: Span) -> (Vec<File>, Segment) {
         let view = self.view();
-        let (version, sealed, [records, events]) = (view.decoders.active, self.seal(&view, span), [(); 2].map(|()| grant.next_name()));
+        let (version, sealed, [records, events]) =
+            (view.decoders.active, self.seal(&view, span), [(); 2].map(|()| grant.next_name()));
         let decodings = [(version, sealed.outcomes[0].decoding(events))].into();
         let mut segment = Segment { summary: sealed.summary, records, events, decodings, legs: None, index: None };
         // Every other segment comes with its legs, as a worker's does. The rest are as an earlier release left them.
-        for batch in (span.start / 64).is_multiple_of(2).then(|| legs(&view, span, &sealed.transfers)).into_iter().flatten() {
+        for batch in
+            (span.start / 64).is_multiple_of(2).then(|| legs(&view, span, &sealed.transfers)).into_iter().flatten()
+        {
             segment.set_fingerprint(batch.family, Some(batch.fingerprint));
             self.upkeep.as_ref().map(|upkeep| upkeep.offer(batch, self.blocks[span.last() as usize].header.hash()));
         }
@@ -396,7 +430,7 @@ let config = layout.config(&name, builds);
         let (mut files, mut decodings) = (Vec::new(), Vec::new());
         for (&start, segment) in &view.log.segments {
             let events = self.store.read_all(view.files.get(segment.events).unwrap()).await.unwrap();
-            let ((outcomes, file), name) =
+            let ((outcomes, file, _), name) =
                 (segment::redecode(&segment.summary, &events, &*decoder, &view.contracts).unwrap(), grant.next_name());
             decodings.push((start, outcomes.decoding(name)));
             files.push((name, file));
@@ -439,8 +473,9 @@ let config = layout.config(&name, builds);
         // Patient nodes merge nothing for an hour.
         let owed = |view: View| match self.layout {
             Layout::Patient => {
-                let has_hole = |(family, end): (Family, _)| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_some();
-                locator::holes(&view) > 0 || view.families().into_iter().any(has_hole)
+                let has_hole =
+                    |(family, end): (Family, _)| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_some();
+                view.locator.uncovered(Span::new(0, view.log.frontier)).next().is_some() || view.families().into_iter().any(has_hole)
             }
             _ => locator::backlog(&view) + accounts::backlog(&view) > 0,
         };
