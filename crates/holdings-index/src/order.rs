@@ -1,5 +1,6 @@
 //! What a question or a job wants of some definitions' postings.
 
+use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
 use corvid::{Address, Height, Span};
@@ -17,6 +18,14 @@ pub enum Detail {
 }
 
 impl Detail {
+    /// Whether a sum says anything. Even one of zero shows that wallets may have brought or taken something at some block.
+    #[inline]
+    pub fn keeps(self, sum: &Posting) -> bool {
+        sum.count != 0
+            || !sum.amount.is_zero()
+            || (self == Detail::Sums && matches!(sum.kind, Kind::Joined | Kind::Left))
+    }
+
     /// Makes one section of excerpts of `span`, with no more than this detail.
     pub fn combine(self, excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
         match self {

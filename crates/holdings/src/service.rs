@@ -93,6 +93,10 @@ impl Holdings {
         self.gatherer.sums.backlog().await
     }
 
+    pub fn sums(&self) -> &Arc<Sums> {
+        &self.gatherer.sums
+    }
+
     pub(crate) async fn tokens(&self, as_of: &AsOf) -> Result<Tokens, HoldingsError> {
         Tokens::new(as_of, self.gatherer.accounts.emitted(&as_of.view, as_of.decoder, as_of.block).boxed().await?)
     }

@@ -93,6 +93,6 @@ fn add_up<T: Copy, K: Ord>(
     all.retain_mut(|it| {
         let sum = posting(it);
         sum.effective = later(sum).max(sum.source);
-        !sum.amount.is_zero() || sum.count != 0
+        extent.detail.keeps(sum)
     });
 }

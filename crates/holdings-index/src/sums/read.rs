@@ -4,7 +4,7 @@ use super::Sums;
 use super::legs::{LEG_BYTES, events_in};
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, Name};
-use crate::direct::Direct;
+use crate::direct::{Direct, Room};
 use crate::order::{Detail, Extent, Focus, Kinds};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed, SectionWriter};
@@ -190,7 +190,9 @@ impl Sums {
         let focus = &Focus { kinds: Kinds::ALL, ..focus.clone() };
         let read = async |definitions, span| {
             let (accounts, extent) = (&*self.accounts, Extent { span, ..extent });
-            Direct { accounts, view, definitions, extent, focus, is_background: false }.excerpts().await
+            Direct { accounts, view, definitions, extent, focus, room: Room::default(), is_background: false }
+                .excerpts()
+                .await
         };
         let reads = reads.map(|(one, span)| read(one, span).boxed());
         let mut excerpts = try_join_all(reads.collect_vec()).await?.concat().concat();
@@ -289,7 +291,7 @@ fn cancelled(section: &Bytes, extent: Extent) -> Result<Bytes, Malformed> {
 
 fn cancel<T: Copy, K: Ord>(all: &mut Vec<T>, detail: Detail, parts: impl Fn(&T) -> (K, Posting)) {
     if detail != Detail::Legs {
-        return all.retain(|it| parts(it).1.count != 0 || !parts(it).1.amount.is_zero());
+        return all.retain(|it| detail.keeps(&parts(it).1));
     }
     let is_taken_back = |it: &T| parts(it).1.count < 0 && !matches!(parts(it).1.kind, Kind::Joined | Kind::Left);
     let opposite = |(asset, it): (K, Posting)| (asset, Posting { amount: -it.amount, count: -it.count, ..it });

@@ -242,7 +242,7 @@ async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
     let page = world.nodes[0].movements(&as_of, &Cursor::first(&as_of, Some(wallet), 0, None), 9, &memory()).await;
     assert!(matches!(page, Err(HoldingsError::Unavailable(_))));
 
-    world.files_of_runs().into_iter().for_each(|file| world.lose(file));
+    world.drop_runs();
     let answer = world.nodes[0].holdings(&at(&world, 600), &Subject::Wallet(ONE)).await;
     assert!(matches!(answer, Err(HoldingsError::Unavailable(_))));
 }

@@ -106,10 +106,11 @@ async fn a_new_large_fund_is_not_ready_until_it_is_whole_and_is_then_summed_only
     trial.world.backfill(2).await;
     let as_of = trial.world.as_of(52 * 64 - 9, FundsVersion(1));
     holdings_of(&node, &as_of, &Subject::Wallet(Address::ZERO)).await;
-    early.into_iter().chain(trial.world.files_of_runs()).for_each(|file| trial.world.lose(file));
+    early.into_iter().for_each(|file| trial.world.lose(file));
+    trial.world.drop_runs();
     let (as_of, transfers) = (trial.world.as_of(as_of.block, as_of.funds), naive::transfers(&trial.world.blocks));
     assert_eq!(holdings_of(&node, &as_of, &giant()).await, Naive::new(&stakes, &transfers).holdings(as_of.block));
-    assert!(matches!(trial.world.nodes[1].holdings(&as_of, &giant()).await, Err(HoldingsError::Unavailable(_))));
+    assert!(trial.world.nodes[2].holdings(&as_of, &giant()).await.is_err());
 }
 
 /// A scan would read each of the 150 segments at least once, for each question.

@@ -2,7 +2,7 @@
 
 use crate::lagging::Lagging;
 use accounts::format::{self, Collector};
-use accounts::{Family, Upkeep};
+use accounts::{Family, ReadConfig, Upkeep, UpkeepConfig};
 use async_trait::async_trait;
 use bytes::Bytes;
 use corvid::{Block, Height, Span};
@@ -11,7 +11,7 @@ use holdings::{AsOf, Config, Holdings, Limits, SumsConfig};
 use holdings_index::direct::Room;
 use itertools::Itertools;
 use ledger::accounts::{AccountsWork, Measured, Run};
-use ledger::runs::{RunTask, RunWork};
+use ledger::runs::{RunChange, RunTask, RunWork};
 use ledger::{
     Abi, COPIES, Command, CopyName, File, FileCopy, FileId, FundsVersion, Genesis, Grant, Health, Ledger, LocalLedger,
     Node, NodeInfo, Roles, Segment, Task, View, Work,
@@ -90,15 +90,6 @@ impl Layout {
         if self == Layout::Patient { patient } else { usual }
     }
 
-    fn upkeep(self) -> runs::Config {
-        let usual =
-            runs::Config { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..accounts::upkeep_config(1) };
-        runs::Config {
-            quiet: if self == Layout::Patient { Duration::from_secs(3600) } else { Duration::ZERO },
-            ..usual
-        }
-    }
-
     fn config(self, node: &str, builds: bool) -> Config {
         // These chains are tiny, and should still have large funds. Nodes need not agree on which those are.
         let limits = match node {
@@ -117,7 +108,17 @@ impl Layout {
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
-        let usual = Config { sums: SumsConfig { builds, stranded, ..Default::default() }, limits, ..Config::default() };
+        let sums = SumsConfig {
+            builds,
+            stranded,
+            small_fund_rows: 8,
+            job_bytes: 256 << 10,
+            leaf_legs: 64,
+            scanned_events: 1000,
+            least_copied_legs: 200,
+            ..Default::default()
+        };
+        let usual = Config { sums, limits, ..Config::default() };
         // One node has next to no memory, so it forgets everything.
         let usual = match node == "c" && self != Layout::Patient {
             true => Config { cache_bytes: 4096, sums: SumsConfig { cache_bytes: 4096, ..usual.sums }, ..usual },
@@ -213,8 +214,9 @@ impl World {
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
             let locator =
                 Locator::start(layout.locator(builds), ledger.clone(), store.clone(), peers.clone(), &mut routes);
-            upkeep = upkeep.or(builds.then(|| Upkeep::start(layout.upkeep(), ledger.clone(), store.clone())));
-            let reading = (config.cache_bytes, [config.look_up_silence, config.scan_silence]);
+            upkeep = upkeep.or(builds.then(|| Upkeep::start(prompt(), ledger.clone(), store.clone())));
+            let silence = [config.look_up_silence, config.scan_silence];
+            let reading = ReadConfig { cache_bytes: config.cache_bytes, silence, ..ReadConfig::default() };
             let accounts = accounts::Reader::start(
                 reading,
                 ledger.clone(),
@@ -401,7 +403,11 @@ impl World {
             change(&mut transfers);
             batches.extend(legs(&view, segment.span(), &transfers));
         }
-        let cover = runs::Spans::union(spans.to_vec()).0;
+        let cover = spans
+            .iter()
+            .copied()
+            .coalesce(|a, b| if a.end == b.start { Ok(Span::new(a.start, b.end)) } else { Err((a, b)) })
+            .collect_vec();
         for (family, batches) in batches.into_iter().map(|batch| (batch.family, batch)).into_group_map() {
             let measured = |it: &format::Batch| {
                 let (outside, generation) = (Default::default(), view.index_generation);
@@ -449,17 +455,26 @@ impl World {
         self.store.store.lose(file);
     }
 
+    /// As when their files are lost. What the nodes have worked out from them stays valid.
+    pub fn drop_runs(&self) {
+        for family in self.view().families().into_keys() {
+            self.ledger.apply(Command::Accounts(family, RunChange::Discard(Span::new(0, self.end())))).unwrap();
+        }
+    }
+
     pub fn files_of_runs(&self) -> Vec<FileId> {
         let view = self.view();
         view.accounts.iter().flat_map(|(_, runs)| runs.by_id.values()).flat_map(|run| run.shards.clone()).collect()
     }
 
     pub fn files_of_sums(&self) -> Vec<FileId> {
-        Vec::new()
+        self.view().sums.files.keys().copied().collect()
     }
 
     pub fn has_sums(&self, fund: &str) -> bool {
-        false
+        let sums = &self.view().sums;
+        let mut members = sums.members.iter().filter(|(_, member)| member.name == fund);
+        members.any(|(&number, _)| sums.files.values().any(|file| file.region.spans_of(number).next().is_some()))
     }
 
     /// How many segments' files have been read since this was last asked.
@@ -470,22 +485,31 @@ impl World {
 
     /// Waits for the runs, the locator and the stored sums. No range may be missing.
     pub async fn until_indexed(&self) {
-        // Patient nodes merge nothing for an hour.
-        let owed = |view: View| match self.layout {
-            Layout::Patient => {
-                let has_hole =
-                    |(family, end): (Family, _)| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_some();
-                view.locator.uncovered(Span::new(0, view.log.frontier)).next().is_some() || view.families().into_iter().any(has_hole)
-            }
-            _ => locator::backlog(&view) + accounts::backlog(&view) > 0,
+        let is_owed = |view: View| {
+            let has_hole =
+                |(family, end): (Family, _)| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_some();
+            // A patient locator merges nothing for an hour.
+            let is_located = match self.layout {
+                Layout::Patient => view.locator.uncovered(Span::new(0, view.log.frontier)).next().is_none(),
+                _ => locator::backlog(&view) == 0,
+            };
+            !is_located
+                || accounts::backlog(&view) > 0
+                || view.families().into_iter().any(has_hole)
+                || !self.nodes[0].sums().is_idle()
         };
         let indexed = async {
-            while owed(self.view()) || self.nodes[0].backlog().await > 0 {
+            while is_owed(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
         tokio::time::timeout(Duration::from_secs(120), indexed).await.expect("the indexes catch up");
     }
+}
+
+fn prompt() -> UpkeepConfig {
+    let now = Duration::ZERO;
+    UpkeepConfig { patience: now, longest_wait: now, quiet: now, ..accounts::upkeep_config(1) }
 }
 
 fn legs(view: &View, span: Span, transfers: &Transfers) -> [format::Batch; 2] {
