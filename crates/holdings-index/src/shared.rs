@@ -12,7 +12,7 @@ use accounts::{Family, TokenRange};
 use corvid::{Height, Span};
 use futures::future::{self, BoxFuture, FutureExt, try_join_all};
 use itertools::Itertools;
-use ledger::{FileId, IndexGeneration, State, View};
+use ledger::{FileId, IndexGeneration, Ownership, State, View};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,9 @@ const MOST_UNFINISHED: usize = 256;
 /// A piece that is too large for the memory stays this long after its last use, if it is the largest. Each range of its
 /// tokens would otherwise make it again.
 const GRACE: Duration = Duration::from_secs(60);
+
+/// A piece has so many of each wallet's later stakes. Every one costs a posting or two for each of the wallet's assets.
+const STAKES_AHEAD: usize = 2;
 
 type Outcome = future::Shared<BoxFuture<'static, Result<Vec<Excerpt>, HoldingsError>>>;
 
@@ -113,7 +116,7 @@ impl Shared {
         let branch = view.log.segment_at(span.last()).filter(|_| start >= certified).map(|last| last.events);
         let extent =
             Extent { span, tokens: TokenRange { has_items: extent.tokens.has_items, ..TokenRange::ALL }, ..extent };
-        let until = definition.edges().filter(|&edge| edge > until).min().map_or(Height::MAX, |next| next - 1);
+        let until = reach(definition, until);
 
         let (accounts, view, definitions) = (self.accounts.clone(), view.clone(), [definition.clone()]);
         let room = self.limits.room;
@@ -145,6 +148,13 @@ impl Shared {
             total <= self.most_bytes && place < Some(MOST_PIECES)
         });
     }
+}
+
+/// How far beyond `until` a piece has what wallets bring and take, so that it serves questions about later blocks too.
+fn reach(definition: &Definition, until: Height) -> Height {
+    let too_far =
+        |stakes: &[Ownership]| stakes.iter().map(|it| it.from_block).filter(|&it| it > until).nth(STAKES_AHEAD);
+    definition.stakes.chunk_by(|a, b| a.wallet == b.wallet).filter_map(too_far).min().map_or(Height::MAX, |it| it - 1)
 }
 
 fn not_ready() -> HoldingsError {
