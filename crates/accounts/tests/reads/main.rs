@@ -87,7 +87,7 @@ async fn a_read_whose_runs_are_merged_and_deleted_under_it_takes_the_merge() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_busy_account_ends_the_span_for_all_sources() {
-    let world = World::new(16, ReadConfig::default()).await;
+    let world = World::with_events(150_000, 16, ReadConfig::default()).await;
     world.index(&[windows(0, 2), windows(3, 14)], 1, None).await;
     let (view, family) = (world.view(), Family::Balances);
     let accounts = &world.accounts(&view, family).await[..2];
@@ -96,6 +96,7 @@ async fn a_busy_account_ends_the_span_for_all_sources() {
         let want = Want { detail: Detail::Legs { at_least: 10 }, ..all_legs(rest) };
         let found = world.holder.read(&view, family, accounts, want).await.unwrap();
         assert!(found.want.span.start == rest.start && !found.want.span.is_empty());
+        assert!(!legs.is_empty() || found.want.span.end < rest.end);
         legs.extend(legs_of(&found));
         rest.start = found.want.span.end;
     }

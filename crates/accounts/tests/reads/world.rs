@@ -91,9 +91,16 @@ pub fn legs_of(found: &Found) -> Legs {
 impl World {
     /// It has so many windows of 64 blocks, a segment each, and no runs. Only the follower has the query role.
     pub async fn new(history: u64, config: ReadConfig) -> Self {
+        Self::with_events(12_000, history, config).await
+    }
+
+    /// The chain has so many events in its first 16 windows.
+    pub async fn with_events(events: u64, history: u64, config: ReadConfig) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let profile = "seed = 7\nhistory_blocks = 1024\nhistory_events = 12000\ntip_events = [5, 30]\nfunds = 1\n\
-                       largest_fund = 5\naccounts = 3000\ncontracts = 400";
+        let profile = format!(
+            "seed = 7\nhistory_blocks = 1024\nhistory_events = {events}\ntip_events = [5, 30]\nfunds = 1\n\
+                       largest_fund = 5\naccounts = 3000\ncontracts = 400"
+        );
         std::fs::write(dir.path().join("profile.toml"), profile).unwrap();
         let sim = Simulator::open(Profile::load(dir.path().join("profile.toml")).unwrap(), dir.path()).unwrap();
         let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
