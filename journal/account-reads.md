@@ -42,6 +42,9 @@ A first version took a run that failed once for lost. When a cluster starts, tha
 0.6.0 remembered scans twice: each target on its holder, and each sum on the node that asked. Only the second makes sure that asking again leads to an answer, since a cache of targets can forget the first before the last is
 read. So only that is kept, with all legs, whatever was wanted. It then also serves each range of tokens of one question. The price is that each node which is asked scans for itself.
 
+A model test with a tiny cache then found a livelock. Each attempt waited out its 5 s, began the scan with no time left, and found the result forgotten when it came back. So a node now notes
+the holes that were awaited in vain, and keeps long scans' results beside the cache.
+
 ## Facts
 
 | Collecting facts, for 16 segments in order | dense | million-contracts |

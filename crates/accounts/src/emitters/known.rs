@@ -2,7 +2,7 @@
 
 use super::first_blocks::FirstBlocks;
 use super::{Emitter, Fact, Sign};
-use crate::read::patience::{self, Patience, Waited};
+use crate::read::patience::{self, Waited};
 use crate::read::recent::Piece;
 use crate::read::scan::{self, Facts, Target};
 use crate::read::turns::Class;
@@ -42,10 +42,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Of settled blocks, the follower reads the events of no more than these last ones. Earlier holes are backfill's.
 const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
 
+/// The last segment's events tell one branch from another.
+type Branch = (Family, IndexGeneration, Span, FileId);
+
 pub struct Emitters {
     settled: Cache<(Family, IndexGeneration), Arc<Known>>,
-    /// With the number of facts. The last segment's events tell one branch from another.
-    provisional: Cache<(Family, Span, FileId), (Arc<FirstBlocks>, usize)>,
+    /// With the number of facts.
+    provisional: Cache<Branch, (Arc<FirstBlocks>, usize)>,
 }
 
 impl Emitters {
@@ -184,7 +187,13 @@ impl Parts {
             let count = firsts.len();
             Ok::<_, ReadError>((Arc::new(firsts), count))
         };
-        Ok(Some(self.emitters.provisional.get_or_insert_async(&(family, span, last.events), read.boxed()).await?.0))
+        Ok(Some(
+            self.emitters
+                .provisional
+                .get_or_insert_async(&(family, view.index_generation, span, last.events), read.boxed())
+                .await?
+                .0,
+        ))
     }
 
     /// Reads the facts of `span`, which is settled.
@@ -195,7 +204,7 @@ impl Parts {
         known: &Arc<Known>,
         span: Span,
     ) -> Result<(), ReadError> {
-        let (mut patience, mut unreadable) = (Patience::new(self.patience, family, span), Vec::new());
+        let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
             let (this, table) = (self.clone(), known.clone());
             let from_runs = async move { Ok(this.learn_from_runs(view, family, &table, span, unreadable).await) };
@@ -328,6 +337,7 @@ impl Parts {
             let view = ledger.view_after(revision).await;
             if std::mem::replace(&mut frontier, view.log.frontier) != view.log.frontier {
                 self.recent.forget_covered(&view);
+                self.memos.forget_unclaimed();
             }
             let takes_questions = view.nodes.get(self.remote.here()).is_some_and(|node| node.info.roles.query);
             let has_failed = takes_questions && self.catch_up(&view).boxed().await.is_err();

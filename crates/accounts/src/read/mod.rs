@@ -6,7 +6,7 @@
 mod legs;
 pub(crate) mod patience;
 pub(crate) mod recent;
-mod remembered;
+pub(crate) mod remembered;
 mod runs;
 pub(crate) mod scan;
 mod small_files;
@@ -20,7 +20,7 @@ use futures::FutureExt;
 use ledger::runs::RunId;
 use ledger::{Contracts, Ledger, State, View};
 use locator::{Locator, Spans, overlap};
-use patience::{Patience, Waited};
+use patience::{Waited, Waits};
 use recent::Recent;
 use remembered::Memos;
 use scan::Scanner;
@@ -155,8 +155,8 @@ pub(crate) struct Parts {
     pub turns: Turns,
     pub recent: Recent,
     pub scanner: Scanner,
-    pub patience: Duration,
-    memos: Memos,
+    pub waits: Waits,
+    pub memos: Memos,
     pub emitters: Emitters,
 }
 
@@ -181,7 +181,7 @@ impl Reader {
             turns: Turns::new(),
             recent: Recent::new(store.clone(), share(55)),
             scanner: Scanner::new(store, share(5), long_scan_pages),
-            patience,
+            waits: Waits::new(patience),
             memos: Memos::new(share(5)),
             emitters: Emitters::new(share(5)),
         });
@@ -229,7 +229,7 @@ impl Parts {
             return Ok(Found { slices: Vec::new(), want, contracts: view.contracts.clone() });
         }
         let (accounts, span) = (Arc::new(Accounts::new(accounts)), want.span);
-        let (mut patience, mut unreadable) = (Patience::new(self.patience, family, span), Vec::new());
+        let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
             let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;

@@ -3,11 +3,14 @@
 //! It waits for runs while they may be coming, and is refused after a few seconds. None is coming if nobody builds the
 //! family, or if none came in all that time. Then the scan begins, outlives the question, and is remembered.
 
-use super::{ReadError, unavailable};
+use super::{ReadError, holes, unavailable};
 use crate::Family;
 use corvid::Span;
 use ledger::runs::RunId;
-use ledger::{Segment, State, View};
+use ledger::{IndexGeneration, Segment, State, View};
+use locator::{Spans, overlap};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use store::Remote;
@@ -27,24 +30,41 @@ pub enum Waited {
     NoneComing,
 }
 
-pub struct Patience {
+/// What a node's questions share.
+pub struct Waits {
+    limit: Duration,
+    /// For each family, the last holes that a question waited for in vain. No other waits until a run has come there.
+    in_vain: Mutex<BTreeMap<Family, (IndexGeneration, Spans)>>,
+}
+
+impl Waits {
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, in_vain: Mutex::default() }
+    }
+
+    pub fn begin(&self, family: Family, span: Span) -> Patience<'_> {
+        Patience { waits: self, family, span, deadline: Instant::now() + self.limit, has_seen_runs_come: false }
+    }
+}
+
+pub struct Patience<'a> {
+    waits: &'a Waits,
     family: Family,
     span: Span,
-    limit: Duration,
     deadline: Instant,
     has_seen_runs_come: bool,
 }
 
-impl Patience {
-    pub fn new(limit: Duration, family: Family, span: Span) -> Self {
-        Self { family, span, limit, deadline: Instant::now() + limit, has_seen_runs_come: false }
-    }
-
+impl Patience<'_> {
     /// It gives runs that were `unreadable` another chance now and then, since their holders may only be starting.
     pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View, unreadable: &mut Vec<RunId>) -> Waited {
+        let awaited = holes(view, self.family, overlap(self.span, Span::new(0, view.log.frontier)), unreadable);
+        if self.was_in_vain(view, &awaited) {
+            return Waited::NoneComing;
+        }
         let uncovered = |view: &State| view.accounts.of(self.family).uncovered(self.span).map(Span::len).sum::<u64>();
         let (before, mut newer) = (uncovered(view), view.clone());
-        let retry_at = Instant::now() + self.limit / RETRIES;
+        let retry_at = Instant::now() + self.waits.limit / RETRIES;
         while Instant::now() < self.deadline {
             if !move_on(remote, &mut newer, self.span) || !is_built(&newer, self.family, self.span) {
                 return Waited::NoneComing;
@@ -59,7 +79,18 @@ impl Patience {
             }
             sleep(POLL_INTERVAL).await;
         }
-        if self.has_seen_runs_come { Waited::StillComing } else { Waited::NoneComing }
+        if self.has_seen_runs_come {
+            return Waited::StillComing;
+        }
+        self.waits.in_vain.lock().insert(self.family, (view.index_generation, awaited));
+        Waited::NoneComing
+    }
+
+    fn was_in_vain(&self, view: &State, awaited: &Spans) -> bool {
+        self.waits.in_vain.lock().get(&self.family).is_some_and(|(generation, earlier)| {
+            let earlier = Spans(earlier.within(self.span).collect());
+            *generation == view.index_generation && !earlier.0.is_empty() && earlier.without(awaited).0.is_empty()
+        })
     }
 
     /// `work` is polled once even if the time is up.

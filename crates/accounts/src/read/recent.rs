@@ -11,7 +11,7 @@ use crate::format::Slice;
 use corvid::{Address, B256, CHECKPOINT_INTERVAL, Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use ledger::{DecoderVersion, Segment, State};
+use ledger::{DecoderVersion, IndexGeneration, Segment, State};
 use locator::{Spans, overlap};
 use segment::Transfers;
 use std::{cell::LazyCell, sync::Arc};
@@ -128,7 +128,8 @@ type Listings = Vec<(Span, Arc<Listing>)>;
 
 pub struct Recent {
     store: Arc<dyn Store>,
-    cache: Cache<(B256, DecoderVersion), Arc<Listing>>,
+    /// A segment that was found unsound is stored anew with the same hash, in another generation.
+    cache: Cache<(B256, DecoderVersion, IndexGeneration), Arc<Listing>>,
     /// The most that one read takes from the cache, so that all of it is still there for the next.
     budget: u64,
 }
@@ -171,7 +172,7 @@ impl Recent {
             let (mut end, mut hash) = (segment.span().end, segment.summary.last_hash);
             while span.start < end {
                 let wanted = Span::new(span.start, span.end.min(end));
-                let Some(listing) = self.cache.get(&(hash, decoder)) else {
+                let Some(listing) = self.cache.get(&(hash, decoder, view.index_generation)) else {
                     loads.push(self.load(view, segment, decoder, (end, hash), wanted).boxed());
                     break;
                 };
@@ -204,7 +205,7 @@ impl Recent {
                     move || [Family::Balances, Family::Undecoded(decoder)].map(|it| OfFamily::new(&transfers, it));
                 Ok::<_, ReadError>(Arc::new(Listing { span, parent, families: store::blocking(list).await }))
             };
-            let listing = self.cache.get_or_insert_async(&(hash, decoder), read).await?;
+            let listing = self.cache.get_or_insert_async(&(hash, decoder, view.index_generation), read).await?;
             (end, hash) = (listing.span.start, listing.parent);
             found.push((overlap(wanted, listing.span), listing));
         }
@@ -213,7 +214,7 @@ impl Recent {
 
     /// Frees what runs have covered since.
     pub fn forget_covered(&self, view: &State) {
-        self.cache.retain(|&(_, decoder), listing| {
+        self.cache.retain(|&(_, decoder, _), listing| {
             let lacks = |family| view.accounts.of(family).uncovered(listing.span).next().is_some();
             lacks(Family::Balances) || lacks(Family::Undecoded(decoder))
         });

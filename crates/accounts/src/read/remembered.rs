@@ -14,7 +14,8 @@ use itertools::Itertools;
 use ledger::{IndexGeneration, View};
 use locator::Spans;
 use parking_lot::Mutex;
-use std::{convert::Infallible, sync::Arc};
+use std::time::{Duration, Instant};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc};
 use store::Cache;
 use tokio::sync::Semaphore;
 
@@ -30,26 +31,65 @@ const LONG_SCANS_AT_ONCE: usize = 2;
 const LEAST_SCANS_KEPT: usize = 8;
 const MOST_SCANS_KEPT: usize = 64;
 
+/// What long scans found is kept beside the cache, within these limits, until nobody has asked for it for so long.
+const CLAIMABLE_BYTES_PER_CORE: usize = 128 << 20;
+const MOST_CLAIMABLE: usize = 1024;
+const CLAIMABLE_FOR: Duration = Duration::from_secs(600);
+
 /// The locator narrows a scan, so what was found counts only within one generation.
 type Key = (Family, IndexGeneration, blake3::Hash);
 
 pub struct Memos {
     /// Each with its weight.
     cache: Cache<Key, (Arc<Memo>, usize)>,
-    /// The cache would refuse a heavier one, and a question that was told to come back would never be answered.
+    /// The cache would refuse a heavier one.
     most_weight: usize,
+    /// Those of long scans, oldest first. Their questions were perhaps told to come back,
+    /// and would never be answered if the cache had forgotten some part by then.
+    claimable: Mutex<VecDeque<Claimable>>,
     long_scans: Arc<Semaphore>,
+}
+
+struct Claimable {
+    key: Key,
+    memo: Arc<Memo>,
+    bytes: usize,
+    asked_at: Instant,
 }
 
 impl Memos {
     pub fn new(cache_bytes: u64) -> Self {
-        // However small the cache is meant to be, it must hold a few.
-        let cache_bytes = cache_bytes.max(1 << 20);
         Self {
             cache: store::cache(cache_bytes, |_, &(_, weight)| weight),
             most_weight: cache_bytes as usize / 5,
+            claimable: Mutex::default(),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
         }
+    }
+
+    fn get(&self, key: Key) -> Arc<Memo> {
+        if let Some(Claimable { memo, asked_at, .. }) = self.claimable.lock().iter_mut().find(|it| it.key == key) {
+            *asked_at = Instant::now();
+            return memo.clone();
+        }
+        let Ok((memo, _)) = self.cache.get_or_insert_with(&key, || Ok::<_, Infallible>(Default::default()));
+        memo
+    }
+
+    /// The newest stays whatever its size.
+    fn keep_claimable(&self, key: Key, memo: &Arc<Memo>) {
+        let bytes = memo.scans.lock().iter().map(|it| it.bytes).sum();
+        let mut all = self.claimable.lock();
+        all.retain(|it| it.key != key);
+        all.push_back(Claimable { key, memo: memo.clone(), bytes, asked_at: Instant::now() });
+        let most_bytes = CLAIMABLE_BYTES_PER_CORE * runtime::cores();
+        while all.len() > if all.iter().map(|it| it.bytes).sum::<usize>() > most_bytes { 1 } else { MOST_CLAIMABLE } {
+            all.pop_front();
+        }
+    }
+
+    pub fn forget_unclaimed(&self) {
+        self.claimable.lock().retain(|it| it.asked_at.elapsed() < CLAIMABLE_FOR);
     }
 
     fn remember(&self, key: Key, memo: &Arc<Memo>, scanned: Arc<Scanned>) {
@@ -142,7 +182,7 @@ impl Parts {
         let mut digest = blake3::Hasher::new();
         accounts.addresses.iter().for_each(|account| _ = digest.update(account.as_slice()));
         let key = (family, view.index_generation, digest.finalize());
-        let Ok((memo, _)) = self.memos.cache.get_or_insert_with(&key, || Ok::<_, Infallible>(Default::default()));
+        let memo = self.memos.get(key);
         let (recalled, rest) = memo.recall(&holes);
         let located = match rest.0.first().zip(rest.0.last()) {
             Some((first, last)) => {
@@ -164,7 +204,7 @@ impl Parts {
         self: &Arc<Self>,
         plan: Plan,
         span: Span,
-        patience: &Patience,
+        patience: &Patience<'_>,
     ) -> Result<Slices, ReadError> {
         let turn = plan.memo.turns[usize::from(plan.class == Class::Background)].clone().lock_owned();
         let found = if plan.located.0.is_empty() {
@@ -172,8 +212,15 @@ impl Parts {
         } else if plan.is_long {
             let turns =
                 patience.within(async { (turn.await, self.memos.long_scans.clone().acquire_owned().await) }).await?;
-            let this = self.clone();
-            patience.outliving(async move { (this.scan_rest(plan).await, turns).0 }).await?
+            let (this, key, memo) = (self.clone(), plan.key, plan.memo.clone());
+            self.memos.keep_claimable(key, &memo);
+            let scan = async move {
+                let found = this.scan_rest(plan).await;
+                this.memos.keep_claimable(key, &memo);
+                drop(turns);
+                found
+            };
+            patience.outliving(scan).await?
         } else {
             let _turn = turn.await;
             self.scan_rest(plan).await?

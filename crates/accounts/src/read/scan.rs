@@ -191,9 +191,12 @@ impl Scanner {
         }
     }
 
+    /// Provisional blocks do not count, since no run will cover them and nothing is remembered of them.
     pub fn is_long<S: Subject>(&self, view: &State, targets: &[Target]) -> bool {
         let stores = view.nodes.iter().filter(|node| node.info.roles.store).count().max(1);
-        targets.iter().map(|target| target.pages).sum::<u64>() * S::PAGE_COST > self.long_pages * stores as u64
+        targets.iter().filter(|it| it.span.start < view.log.frontier).map(|target| target.pages).sum::<u64>()
+            * S::PAGE_COST
+            > self.long_pages * stores as u64
     }
 }
 

@@ -237,6 +237,39 @@ async fn if_no_run_comes_the_scan_outlives_its_question_and_serves_the_next_at_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn holes_that_one_question_waited_for_in_vain_hold_up_no_other() {
+    let world = World::new(2, impatient(Duration::from_secs(2))).await;
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 2));
+    let accounts = world.accounts(&view, family).await;
+    let ask = async |nth: usize| world.forgetful.read(&view, family, &accounts[nth..=nth], all_legs(span)).await.err();
+    assert_eq!([ask(0).await, ask(1).await], [Some(ReadError::NotReady(span)), None]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn provisional_blocks_are_scanned_without_a_wait() {
+    let mut world = World::new(2, impatient(MOMENT)).await;
+    world.index(&[windows(0, 2)], 0, None).await;
+    world.follow(Span::new(128, 140), 0).await;
+    world.check(&world.view(), FIRST, Span::new(0, 140)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tip_is_read_again_in_a_new_generation() {
+    let mut world = World::new(2, ReadConfig::default()).await;
+    world.index(&[windows(0, 2)], 0, None).await;
+    world.follow(Span::new(128, 130), 0).await;
+    for _ in 0..2 {
+        let view = world.view();
+        // Another node's reads do not count.
+        world.follower.emitted(&view, FIRST, 129).await.unwrap();
+        world.take_scanned(&view);
+        world.check_emitted(&world.holder, &view, FIRST, 129).await.unwrap();
+        assert_eq!(world.take_scanned(&view), [128, 129]);
+        world.ledger.apply(Command::DiscardIndex { span: windows(9, 10), file: None }).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_follower_reads_each_blocks_facts_once_in_a_generation() {
     let world = World::new(6, ReadConfig::default()).await;
     let runs = [world.index(&[windows(0, 3)], 0, None).await, world.index(&[windows(3, 6)], 0, None).await];
