@@ -4,6 +4,7 @@
 
 use crate::definition::{Definition, Key};
 use crate::direct::Direct;
+use crate::gather::Limits;
 use crate::order::{Detail, Extent, Focus};
 use crate::section::{self, Excerpt};
 use crate::{HoldingsError, cpu};
@@ -11,7 +12,7 @@ use accounts::{Family, TokenRange};
 use corvid::{Height, Span};
 use futures::future::{self, BoxFuture, FutureExt, try_join_all};
 use itertools::Itertools;
-use ledger::{FileId, IndexGeneration, State, View};
+use ledger::{FileId, IndexGeneration, Ownership, State, View};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,9 @@ const MOST_UNFINISHED: usize = 256;
 /// A piece that is too large for the memory stays this long after its last use, if it is the largest. Each range of its
 /// tokens would otherwise make it again.
 const GRACE: Duration = Duration::from_secs(60);
+
+/// A piece has so many of each wallet's later stakes. Every one costs a posting or two for each of the wallet's assets.
+const STAKES_AHEAD: usize = 2;
 
 type Outcome = future::Shared<BoxFuture<'static, Result<Vec<Excerpt>, HoldingsError>>>;
 
@@ -59,13 +63,13 @@ impl Piece {
 pub struct Shared {
     accounts: Arc<accounts::Reader>,
     most_bytes: usize,
-    patience: Duration,
+    limits: Limits,
     pieces: Mutex<Vec<Piece>>,
 }
 
 impl Shared {
-    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, patience: Duration) -> Self {
-        Self { accounts, most_bytes, patience, pieces: Mutex::default() }
+    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, limits: Limits) -> Self {
+        Self { accounts, most_bytes, limits, pieces: Mutex::default() }
     }
 
     /// They have at least what takes effect by `until`. If they are not ready in time, the work goes on.
@@ -82,7 +86,7 @@ impl Shared {
             outcomes.push(outcome);
             rest.span.start = end;
         }
-        let all = timeout(self.patience, try_join_all(outcomes)).await.map_err(|_| not_ready())??.concat();
+        let all = timeout(self.limits.patience, try_join_all(outcomes)).await.map_err(|_| not_ready())??.concat();
         let bytes = all.iter().map(|it| it.section.len()).sum::<usize>() / extent.tokens.in_whole();
         let cut = move |it: Excerpt| Ok(Excerpt { section: section::cut(it.section, extent.tokens)?, ..it });
         cpu::compute(bytes, extent.tokens, move || all.into_iter().map(cut).collect()).await
@@ -112,12 +116,16 @@ impl Shared {
         let branch = view.log.segment_at(span.last()).filter(|_| start >= certified).map(|last| last.events);
         let extent =
             Extent { span, tokens: TokenRange { has_items: extent.tokens.has_items, ..TokenRange::ALL }, ..extent };
-        let until = definition.edges().filter(|&edge| edge > until).min().map_or(Height::MAX, |next| next - 1);
+        let until = reach(definition, until);
 
         let (accounts, view, definitions) = (self.accounts.clone(), view.clone(), [definition.clone()]);
+        let room = self.limits.room;
         let work = tokio::spawn(async move {
             let (accounts, view, definitions, focus) = (&*accounts, &view, &definitions, &Focus::until(until));
-            Ok(Direct { accounts, view, definitions, extent, focus, is_background: false }.excerpts().await?.remove(0))
+            Ok(Direct { accounts, view, definitions, extent, focus, room, is_background: false }
+                .excerpts()
+                .await?
+                .remove(0))
         });
         let outcome = work.map(|it| it.unwrap_or_else(|error| Err(HoldingsError::Unavailable(error.to_string()))));
         let (outcome, this) = (outcome.boxed().shared(), self.clone());
@@ -140,6 +148,13 @@ impl Shared {
             total <= self.most_bytes && place < Some(MOST_PIECES)
         });
     }
+}
+
+/// How far beyond `until` a piece has what wallets bring and take, so that it serves questions about later blocks too.
+fn reach(definition: &Definition, until: Height) -> Height {
+    let too_far =
+        |stakes: &[Ownership]| stakes.iter().map(|it| it.from_block).filter(|&it| it > until).nth(STAKES_AHEAD);
+    definition.stakes.chunk_by(|a, b| a.wallet == b.wallet).filter_map(too_far).min().map_or(Height::MAX, |it| it - 1)
 }
 
 fn not_ready() -> HoldingsError {
