@@ -84,6 +84,9 @@ fn main() -> Result<()> {
         spans.insert(0, Span::new(start, std::mem::replace(&mut end, start)));
     }
     let contracts = dictionary(&chain, &spans);
+    // A node uses its memory again and again, so the first touch of each page is left out.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    std::hint::black_box(vec![vec![1u8; 1 << 20]; 64 * spans.len() + 1024]);
     let (seen, mut spent, mut events, mut batches) = (SeenEmitters::default(), [0.0; 2], 0, [Vec::new(), Vec::new()]);
     for spans in spans.chunks(runtime::cores()) {
         let segments: Vec<Vec<Block>> = spans.par_iter().map(|&span| chain.blocks(span).collect()).collect();
@@ -153,7 +156,8 @@ fn seal(
     spent: &mut [f64; 2],
 ) -> Result<[Batch; 2]> {
     let (start, mut collecting) = (ThreadTime::now(), 0.0);
-    let mut sealer = Sealer::new(std::slice::from_ref(decoder), SEGMENT_EVENTS as usize * 5 / 4);
+    let mut sealer =
+        Sealer::with_buffers(std::slice::from_ref(decoder), SEGMENT_EVENTS as usize * 5 / 4, &Arc::default());
     sealer.use_contracts(contracts);
     let mut collector = Collector::new(contracts, version);
     for block in blocks {

@@ -16,7 +16,7 @@ use corvid_sim::{Profile, Simulator};
 use cpu_time::ProcessTime;
 use futures::TryStreamExt;
 use ledger::{Abi, Contracts, CopyName, DecoderVersion, File};
-use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, Sealer, Watch};
+use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, Sealer};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -130,14 +130,13 @@ async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, contracts: &Con
     .await;
     let buffers = Arc::default();
     let sealer = |contracts: &Contracts| {
-        let watch = Arc::new(Watch::new([].into_iter()));
-        let mut sealer = Sealer::watching(std::slice::from_ref(decoder), events as usize, watch, Some(&buffers));
+        let mut sealer = Sealer::with_buffers(std::slice::from_ref(decoder), events as usize, &buffers);
         sealer.use_contracts(contracts);
         sealer
     };
     let seal = |contracts: &Contracts| {
         let mut sealer = sealer(contracts);
-        blocks.iter().try_for_each(|block| sealer.push(block))?;
+        blocks.iter().try_for_each(|block| sealer.push(block).map(|()| sealer.drain_transfers(|_| ())))?;
         sealer.finish(&[])
     };
     let bare = time("seal with no dictionary", events, async || seal(&Contracts::default())).await?.events.len();
@@ -150,6 +149,7 @@ async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, contracts: &Con
         for mut chunk in chunks.iter().cloned() {
             while let Some((Frame::Block(block), packed)) = decoder.read_packed(&mut chunk)? {
                 sealer.push_packed(block.into(), packed.as_ref())?;
+                sealer.drain_transfers(|_| ());
             }
         }
         anyhow::Ok(sealer.finish(&[])?)

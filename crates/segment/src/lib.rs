@@ -24,7 +24,6 @@ mod seal;
 mod summary;
 mod table;
 mod transfers;
-mod watch;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
@@ -36,8 +35,7 @@ pub use records::Record;
 pub use scalars::whole;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
-pub use transfers::{Emission, Emissions, Irregular, Item, Signs, Transfer, Transfers, Undecoded};
-pub use watch::Watch;
+pub use transfers::{Irregular, Item, Transfer, Transfers, Undecoded};
 
 /// The events that a segment of history should hold. Larger ones make a shorter catalogue; smaller ones take less
 /// memory to seal.

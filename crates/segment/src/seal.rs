@@ -6,7 +6,7 @@ use crate::events::{EventsWriter, Needs, Page, Unpacked};
 use crate::extract::Extract;
 use crate::pages::{Buffers, Content, File, Scope, Writer};
 use crate::summary::summarise;
-use crate::{Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, outcomes, recheck, records};
+use crate::{Decode, Decoder, PageKeys, Record, SealError, Transfers, outcomes, recheck, records};
 use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
 use corvid::{Address, Checkpoint, Header, Span, wire::PackedEvents};
@@ -104,13 +104,8 @@ impl<D: Decode + ?Sized> Sealer<D> {
         Self::with(decoders, events, Extract::new(events), None)
     }
 
-    /// The same, but its [`Transfers`] will have only the events that may name a watched address. The events file may take
-    /// one of `buffers`, and gives it back when it is dropped.
-    pub fn watching(decoders: &[Arc<D>], events: usize, watch: Arc<Watch>, buffers: Option<&Arc<Buffers>>) -> Self {
-        Self::with(decoders, events, Extract::watching(watch, events), buffers)
-    }
-
-    /// The same as [`Sealer::new`], but the events file may take one of `buffers`.
+    /// The same for a caller that [drains](Sealer::drain_transfers) it. The events file may take one of `buffers`, and gives it
+    /// back when it is dropped.
     pub fn with_buffers(decoders: &[Arc<D>], events: usize, buffers: &Arc<Buffers>) -> Self {
         Self::with(decoders, events, Extract::new(0), Some(buffers))
     }
@@ -125,7 +120,6 @@ impl<D: Decode + ?Sized> Sealer<D> {
     /// dictionary so far is ignored.
     pub fn use_contracts(&mut self, contracts: &Contracts) {
         self.events.use_contracts(contracts);
-        self.read_back.audit.extract.use_contracts(self.events.contracts());
     }
 
     /// The contracts that were stored as addresses since the last call, about once for each page that has them.
@@ -134,7 +128,7 @@ impl<D: Decode + ?Sized> Sealer<D> {
     }
 
     /// Shows `take` what the sealer has kept since the last call, if anything, while that is in the cache.
-    /// [`Sealed::transfers`] will then lack those events, and still have all emissions.
+    /// [`Sealed::transfers`] will then lack those events.
     pub fn drain_transfers(&mut self, take: impl FnOnce(&Transfers)) {
         let transfers = &mut self.read_back.audit.extract.transfers;
         if transfers.has_events() {

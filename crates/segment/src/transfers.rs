@@ -1,11 +1,10 @@
-//! The events of a segment that bear on balances, in the form that the holdings index wants.
+//! The events of a segment that bear on balances, in the form that the index by account wants.
 
 use crate::decode::types::{Word, address};
 use crate::events::Page;
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::echo::{ItemMove, echoes};
-use corvid::{Address, Height, Position, U256, token::Form};
-use ledger::Contracts;
+use corvid::{Address, Position, U256, token::Form};
 use std::ops::Range;
 
 /// Transfers whose addresses are dense IDs, so that an address is looked up about once for each page that has it.
@@ -25,66 +24,10 @@ pub struct Transfers {
     pub items: Vec<Item>,
     /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
-    /// Set if those have only the events that a [`Watch`](crate::Watch) passed.
-    pub emissions: Option<Emissions>,
-}
-
-/// At least each contract's first event with each sign.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Emissions {
-    /// Of the contracts that the pages name by their IDs in `contracts`. Each has a sign only once.
-    pub listed: Vec<Emission<u32>>,
-    pub unlisted: Vec<Emission<Address>>,
-    pub contracts: Contracts,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Emission<Contract> {
-    pub contract: Contract,
-    pub signs: Signs,
-    pub block: Height,
-}
-
-/// What events show of their contract: that it is a token, that it emits undecoded ones, or irregular ones of some forms.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Signs(pub u8);
-
-impl Signs {
-    const TOKEN: u8 = 1 << Form::ALL.len();
-    const UNDECODED: u8 = Self::TOKEN << 1;
-
-    pub(crate) fn new(is_token: bool, irregular: Option<Form>) -> Self {
-        Self((u8::from(is_token) * Self::TOKEN) | irregular.map_or(0, |form| 1 << form as u8))
-    }
-
-    #[inline(always)]
-    pub(crate) fn with_undecoded(self, is_undecoded: bool) -> Self {
-        Self(self.0 | u8::from(is_undecoded).wrapping_mul(Self::UNDECODED))
-    }
-
-    /// Gives those that are new.
-    #[inline(always)]
-    pub(crate) fn add(&mut self, other: Self) -> Self {
-        let new = other.0 & !self.0;
-        self.0 |= new;
-        Self(new)
-    }
-
-    #[inline]
-    pub fn is_token(self) -> bool {
-        self.0 & Self::TOKEN != 0
-    }
-
-    #[inline]
-    pub fn is_undecoded(self) -> bool {
-        self.0 & Self::UNDECODED != 0
-    }
-
-    /// One event has at most one.
-    #[inline]
-    pub fn irregular(self) -> Option<Form> {
-        Form::ALL.get(self.0.trailing_zeros() as usize).copied()
-    }
+    /// The ID that its page gave each of `contracts`, or [`INLINE`](crate::INLINE). It is only a hint, and may be missing.
+    pub contract_ids: Vec<u32>,
+    /// The same for each of `irregular`.
+    pub irregular_ids: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +86,8 @@ impl Transfers {
             names: Vec::with_capacity(events / 3),
             items: Vec::new(),
             undecoded: Vec::with_capacity(events / 8),
-            emissions: None,
+            contract_ids: Vec::with_capacity(events / 3),
+            irregular_ids: Vec::with_capacity(events / 5),
         }
     }
 
@@ -152,7 +96,8 @@ impl Transfers {
     }
 
     pub(crate) fn clear_events(&mut self) {
-        let Self { contracts, accounts, rows, irregular, names, items, undecoded, emissions: _ } = self;
+        let Self { contracts, accounts, rows, irregular, names, items, undecoded, contract_ids, irregular_ids } = self;
+        [contract_ids, irregular_ids].into_iter().for_each(Vec::clear);
         [contracts, accounts, names].into_iter().for_each(Vec::clear);
         rows.clear();
         irregular.clear();
@@ -176,14 +121,15 @@ impl Transfers {
                 amount: U256::from_be_bytes(page.number(form)),
             }
         }));
+        self.contract_ids.extend(contracts.used().iter().map(|&entry| page.contracts.shared[entry as usize]));
         contracts.finish();
         accounts.finish();
     }
 
     /// Adds an event that is skipped, or is no ERC-20 transfer.
     #[inline]
-    pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) {
-        let (form, start) = (event.form(), self.names.len());
+    pub(crate) fn add_other(&mut self, page: &Page, nth: u32, event: &Event<'_>, is_skipped: bool) {
+        let (position, form, start) = (page.position(nth), event.form(), self.names.len());
         if is_skipped {
             self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties: parties(event, form) });
         }
@@ -201,6 +147,7 @@ impl Transfers {
             })
         };
         event.names().for_each(|name| self.names.push(name.into()));
+        self.irregular_ids.push(page.contracts.shared[page.contracts.ids[nth as usize] as usize]);
         self.irregular.push(Irregular {
             position,
             contract: event.contract.into(),
@@ -267,6 +214,10 @@ impl<'a> Renumbering<'a> {
         self.len = self.len.wrapping_add((*place == u32::MAX).into());
         *place = next.min(*place);
         *place
+    }
+
+    fn used(&self) -> &[u32] {
+        &self.used[..self.len as usize]
     }
 
     fn finish(self) {

@@ -7,6 +7,7 @@ use super::shard::{self, Pages, Place};
 use super::{Batch, Built, Malformed, check, require, shape_for};
 use crate::Fingerprint;
 use bytes::Bytes;
+use corvid::{PREFETCH_DISTANCE, prefetch};
 use ledger::Contracts;
 use ledger::runs::Shape;
 use rayon::prelude::*;
@@ -114,15 +115,21 @@ fn deal(from: &[u64], to: &mut [u64], shift: u32) {
 
 #[inline(always)]
 fn record(records: &[u8], place: u64) -> Result<(Key, Entry<'_>, usize), Malformed> {
-    read_record(records.get((place % (1 << PLACE_BITS)) as usize..).ok_or(Malformed)?)
+    read_record(records.get(start_of(place)..).ok_or(Malformed)?)
+}
+
+#[inline(always)]
+fn start_of(place: u64) -> usize {
+    (place % (1 << PLACE_BITS)) as usize
 }
 
 fn write_tile(records: &[u8], order: &[u64], mut pages: Pages, contracts: &Contracts) -> Result<Pages, Malformed> {
-    let mut entries = Vec::new();
+    let (mut entries, mut later) = (Vec::new(), order.iter().skip(2 * PREFETCH_DISTANCE));
     for places in order.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
         let (key, mut is_one_account) = (record(records, places[0])?.0, true);
         entries.clear();
         for &place in places {
+            later.next().and_then(|&it| records.get(start_of(it)..)?.first_chunk::<48>()).inspect(|it| prefetch(*it));
             let (own, entry, _) = record(records, place)?;
             is_one_account &= own == key;
             entries.push(entry);

@@ -1,6 +1,6 @@
 //! Reads a whole shard back, and checks all that a look-up relies on.
 
-use super::entry::List;
+use super::entry::{Entry, each_with_token};
 use super::fingerprint::of_subject;
 use super::key::Key;
 use super::lanes::{Busy, Lane};
@@ -21,26 +21,32 @@ pub fn each_stored_leg(
     mut take: impl FnMut(&Address, &Leg),
 ) -> Result<(), Malformed> {
     let shard = Shard::new(shard, contracts)?;
-    shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut take))
+    let mut room = Room::default();
+    shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut room, &mut take))
 }
 
 /// The same, for the legs' fingerprint.
 pub fn read_back(shard: &Bytes, contracts: &Contracts) -> Result<Fingerprint, Malformed> {
     let shard = Shard::new(shard, contracts)?;
-    let pages = (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map(|next| {
-        let mut sum = Fingerprint::default();
-        shard.page(
-            &[shard.pointers[next - 1], shard.pointers[next]],
-            #[inline(always)]
-            |account, leg| sum += fingerprint(account, leg),
-        )?;
-        Ok(sum)
-    });
+    let pages =
+        (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map_init(Room::default, |room, next| {
+            let mut sum = Fingerprint::default();
+            shard.page(
+                &[shard.pointers[next - 1], shard.pointers[next]],
+                room,
+                #[inline(always)]
+                |account, leg| sum += fingerprint(account, leg),
+            )?;
+            Ok(sum)
+        });
     pages.try_reduce(Fingerprint::default, |mut sum, more| {
         sum += more;
         Ok(sum)
     })
 }
+
+/// A page's accounts, and its entries, each with its account's place.
+type Room<'a> = (Vec<Address>, Vec<(Entry<'a>, usize)>);
 
 struct Shard<'a> {
     bytes: &'a [u8],
@@ -67,42 +73,45 @@ impl<'a> Shard<'a> {
     }
 
     #[inline(always)]
-    fn page(&self, [own, next]: &[Pointer; 2], mut take: impl FnMut(&Address, &Leg)) -> Result<(), Malformed> {
-        let take = &mut take;
+    fn page(
+        &self,
+        [own, next]: &[Pointer; 2],
+        (addresses, entries): &mut Room<'a>,
+        mut take: impl FnMut(&Address, &Leg),
+    ) -> Result<(), Malformed> {
         let Footer { place, span, page_bytes, .. } = self.footer;
         let mut accounts = Accounts::new(&self.bytes[own.start as usize..], next.start - own.start, span.start)?;
         let mut last = None;
+        addresses.clear();
+        entries.clear();
         while let Some((key, account)) = accounts.next()? {
             require(last.map_or(key == own.key, |last| last < key && !own.is_busy))?;
             require(key.prefix(place.bits) == place.nth && own.is_busy == matches!(account, Account::Busy(_)))?;
-            let address = key.address();
             match account {
-                Account::List(list) => require(self.list(list, &address, take)? < span.end)?,
+                Account::List(mut list) => {
+                    while let Some((entry, fields)) = list.next()? {
+                        fields.token().prefetch(self.contracts);
+                        entries.push((entry, addresses.len()));
+                    }
+                    addresses.push(key.address());
+                    require(list.block < span.end)?;
+                }
                 Account::Busy(busy) => {
-                    busy.table.lanes.iter().try_for_each(|lane| self.lane(&busy, lane, &address, take))?
+                    busy.table.lanes.iter().try_for_each(|lane| self.lane(&busy, lane, &key.address(), &mut take))?;
                 }
             }
             last = Some(key);
         }
+        for &(entry, nth) in &*entries {
+            let (fields, account) = (entry.fields()?, &addresses[nth]);
+            fields.expand(
+                entry.block(),
+                fields.token().address(self.contracts)?,
+                #[inline(always)]
+                |leg| take(account, leg),
+            );
+        }
         require(next.start == page_bytes || last < Some(next.key))
-    }
-
-    /// Gives the last block.
-    #[inline(always)]
-    fn list(&self, list: List<'_>, account: &Address, take: &mut impl FnMut(&Address, &Leg)) -> Result<u64, Malformed> {
-        list.each(
-            #[inline(always)]
-            |entry, fields| {
-                let token = fields.token().address(self.contracts)?;
-                fields.expand(
-                    entry.block(),
-                    token,
-                    #[inline(always)]
-                    |leg| take(account, leg),
-                );
-                Ok(())
-            },
-        )
     }
 
     #[inline(never)]
@@ -118,30 +127,35 @@ impl<'a> Shard<'a> {
         let is_summed = [TOKENS, ITEMS].map(|level| marks[1..].iter().any(|mark| mark.sums[level].is_some()));
         let (mut running, mut entries) = (Checksums::default(), 0);
         for [from, to] in marks.array_windows() {
-            let last = busy.between(from, to)?.each(|entry, fields| {
-                let token = fields.token().address(self.contracts)?;
-                require(fields.kind().stream() == lane.stream && lane.tokens.has(&token))?;
-                fields.expand(
-                    entry.block(),
-                    token,
-                    #[inline(always)]
-                    |leg| {
-                        let &Leg { token, item, form, role, amount, .. } = leg;
-                        if is_summed[usize::from(item.is_some())] {
-                            running.add(Total { token, item, form, role, amount: amount.into(), count: 1 });
-                        }
-                        take(account, leg);
-                    },
-                );
-                entries += 1;
-                Ok(())
-            })?;
+            let mut list = busy.between(from, to)?;
+            each_with_token(
+                self.contracts,
+                || list.next(),
+                |entry, fields, token| {
+                    require(fields.kind().stream() == lane.stream && lane.tokens.has(&token))?;
+                    fields.expand(
+                        entry.block(),
+                        token,
+                        #[inline(always)]
+                        |leg| {
+                            let &Leg { token, item, form, role, amount, .. } = leg;
+                            if is_summed[usize::from(item.is_some())] {
+                                running.add(Total { token, item, form, role, amount: amount.into(), count: 1 });
+                            }
+                            take(account, leg);
+                        },
+                    );
+                    entries += 1;
+                    Ok(())
+                },
+            )?;
             require(
-                (last, entries) == (to.block, to.entries) && (to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none()),
+                (list.block, entries) == (to.block, to.entries)
+                    && (to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none()),
             )?;
             for (level, range) in to.sums.iter().enumerate().filter_map(|(level, it)| Some((level, it.as_ref()?))) {
                 let (mut saved, mut expected) = (Checksums::default(), Checksums::default());
-                sums::each_total(busy.bytes(range), self.contracts, |total| saved.add(total))?;
+                sums::each_total(busy.bytes(range), self.contracts, |_| true, |total| saved.add(total))?;
                 expected.0[level] = running.0[level];
                 require(saved.0 == expected.0)?;
             }

@@ -71,11 +71,10 @@ impl Collector {
     /// Takes the next blocks' transfers.
     pub fn add(&mut self, transfers: &Transfers) {
         let [balances, undecoded] = &mut self.families;
-        let (mut ids, others) = (Vec::new(), Vec::from_iter(transfers.irregular.iter().map(|it| it.contract)));
-        self.contracts.ids_of(&transfers.contracts, &mut ids);
-        self.contracts.ids_of(&others, &mut ids);
-        let (row_ids, other_ids) = ids.split_at(transfers.contracts.len());
-        let mut others = transfers.irregular.iter().zip(other_ids).peekable();
+        let row_ids = ids_of(&self.contracts, transfers.contracts.iter(), &transfers.contract_ids);
+        let others = transfers.irregular.iter();
+        let other_ids = ids_of(&self.contracts, others.clone().map(|it| &it.contract), &transfers.irregular_ids);
+        let mut others = others.zip(&other_ids).peekable();
         for row in &transfers.rows {
             while let Some((event, &id)) = others.next_if(|(it, _)| it.position.block < row.position.block) {
                 balances.add_irregular(transfers, event, id);
@@ -101,6 +100,22 @@ impl Collector {
             Batch { family, span, fingerprint, contracts: self.contracts.version(), chunks, facts }
         })
     }
+}
+
+/// Each token's ID. The pages' `hints` spare a search, unless they are of another dictionary.
+fn ids_of<'a>(contracts: &Contracts, tokens: impl ExactSizeIterator<Item = &'a Address>, hints: &[u32]) -> Vec<u32> {
+    let mut ids = Vec::with_capacity(tokens.len());
+    if hints.len() != tokens.len() {
+        contracts.ids_of(&Vec::from_iter(tokens.copied()), &mut ids);
+        return ids;
+    }
+    ids.extend(tokens.zip(hints).map(|(token, &id)| {
+        match id == Contracts::UNLISTED || contracts.get(id) == Some(token) {
+            true => id,
+            false => contracts.id_of(token).unwrap_or(Contracts::UNLISTED),
+        }
+    }));
+    ids
 }
 
 /// One family's part of a collector.

@@ -7,7 +7,7 @@ use super::key::array;
 use super::kind::{Kind, LAYOUTS, Layout, UNUSUAL};
 use super::{Malformed, require};
 use crate::Leg;
-use corvid::{Address, Height, Position, U256};
+use corvid::{Address, Height, Position, U256, prefetch};
 use ledger::Contracts;
 
 /// The bytes from an entry's start that may be touched. So a list is followed by as many of any kind.
@@ -53,18 +53,28 @@ impl Token {
         }
     }
 
-    /// Gives the code of its length.
+    /// The dictionary is larger than the processor's cache, so a loop asks for addresses some time before it needs them.
     #[inline(always)]
-    pub fn put(self, out: &mut [u8]) -> u8 {
+    pub fn prefetch(self, contracts: &Contracts) {
+        if let Self::Listed(id) = self {
+            contracts.get(id).into_iter().for_each(prefetch);
+        }
+    }
+
+    /// The code of its length.
+    #[inline(always)]
+    pub fn spelling(self) -> u8 {
         match self {
-            Self::Listed(id) => {
-                out[..4].copy_from_slice(&id.to_le_bytes());
-                u8::from(id >> 8 != 0) + u8::from(id >> 16 != 0)
-            }
-            Self::Unlisted(address) => {
-                out[..20].copy_from_slice(address.as_slice());
-                3
-            }
+            Self::Listed(id) => u8::from(id >> 8 != 0) + u8::from(id >> 16 != 0),
+            Self::Unlisted(_) => 3,
+        }
+    }
+
+    #[inline(always)]
+    pub fn put(self, out: &mut [u8]) {
+        match self {
+            Self::Listed(id) => out[..4].copy_from_slice(&id.to_le_bytes()),
+            Self::Unlisted(address) => out[..20].copy_from_slice(address.as_slice()),
         }
     }
 
@@ -79,7 +89,7 @@ impl Token {
 
     #[inline(always)]
     pub fn len(code: u8) -> usize {
-        usize::from([1u8, 2, 3, 20][usize::from(code & 3)])
+        (u32::from_le_bytes([1, 2, 3, 20]) >> (8 * (code & 3))) as usize & 31
     }
 }
 
@@ -99,15 +109,23 @@ impl Body<'_> {
     pub fn put(&self, out: &mut Window) -> usize {
         let Position { tx_index: tx, event_index: event, .. } = self.position;
         let layout = Layout { kind: self.kind, id: byte_len(self.id), amount: byte_len(self.amount) };
-        let code = layout.code();
+        let (code, spelling) = (layout.code(), self.token.spelling());
         let mut at = if code != UNUSUAL && tx >> 10 | event >> 9 == 0 {
             let is_wide = u32::from(tx >> 8 | event >> 3 != 0);
             let place = (tx & 0xff) << TX_SHIFT | event << EVENT_SHIFT | tx >> 8 << HIGH_TX_SHIFT;
-            out[..4].copy_from_slice(&(u32::from(code) | is_wide << WIDE_SHIFT | place).to_le_bytes());
+            out[..4].copy_from_slice(
+                &(u32::from(code) | u32::from(spelling) << TOKEN_SHIFT | is_wide << WIDE_SHIFT | place).to_le_bytes(),
+            );
             3 + is_wide as usize
         } else {
             std::hint::cold_path();
-            out[..5].copy_from_slice(&[UNUSUAL, 0, layout.kind.0, layout.id, layout.amount]);
+            out[..5].copy_from_slice(&[
+                UNUSUAL,
+                spelling << (TOKEN_SHIFT - 8),
+                layout.kind.0,
+                layout.id,
+                layout.amount,
+            ]);
             out[5..9].copy_from_slice(&tx.to_le_bytes());
             out[9..LONG_HEAD].copy_from_slice(&event.to_le_bytes());
             LONG_HEAD
@@ -115,8 +133,7 @@ impl Body<'_> {
         if self.kind == Kind::UNDECODED {
             return at;
         }
-        let spelling = self.token.put(&mut out[at..]);
-        out[1] |= spelling << (TOKEN_SHIFT - 8);
+        self.token.put(&mut out[at..]);
         at += Token::len(spelling);
         for (number, len) in [(self.id, layout.id), (self.amount, layout.amount)] {
             if len > 0 {
@@ -262,6 +279,11 @@ impl<'a> Entry<'a> {
         Fields::new(self.window)
     }
 
+    #[inline(always)]
+    pub fn prefetch(self) {
+        prefetch::<[u8; 32]>(self.window.first_chunk().expect("a window is longer"));
+    }
+
     /// What [`Entry::put`] would give.
     #[inline(always)]
     pub fn len_after(self, before: Height) -> usize {
@@ -324,17 +346,6 @@ impl<'a> List<'a> {
             (self.bytes.get(len..).filter(|rest| rest.len() >= WINDOW).ok_or(Malformed)?, entry.block());
         Ok(Some((entry, fields)))
     }
-
-    #[inline(always)]
-    pub fn each(
-        mut self,
-        mut take: impl FnMut(Entry<'a>, Fields<'a>) -> Result<(), Malformed>,
-    ) -> Result<Height, Malformed> {
-        while let Some((entry, fields)) = self.next()? {
-            take(entry, fields)?;
-        }
-        Ok(self.block)
-    }
 }
 
 /// The entry that a window starts with, and its length.
@@ -353,26 +364,70 @@ fn read(window: &Window, before: Height) -> Result<(Entry<'_>, Fields<'_>, usize
     Ok((Entry::new(block, len, window), fields, len + gap_len))
 }
 
-/// Goes through a list that nothing follows.
-#[inline(always)]
-pub fn each_of_bare(
-    bytes: &[u8],
-    mut block: Height,
-    mut take: impl FnMut(Height, Fields<'_>) -> Result<(), Malformed>,
-) -> Result<(), Malformed> {
-    let mut last = [0; 2 * WINDOW];
-    let (mut bytes, mut len, mut spare) = (bytes, bytes.len(), Some(&mut last));
-    while len > 0 {
-        if bytes.len() < WINDOW {
-            let last = spare.take().ok_or(Malformed)?;
-            last[..len].copy_from_slice(bytes);
-            bytes = last;
-        }
-        let (entry, fields, used) = read(bytes.first_chunk().ok_or(Malformed)?, block)?;
-        (bytes, len, block) = (&bytes[used..], len.checked_sub(used).ok_or(Malformed)?, entry.block());
-        take(block, fields)?;
+/// A list that nothing follows. Its last entries are copied to a spare place.
+pub struct BareList<'a> {
+    bytes: &'a [u8],
+    /// What is left of the list.
+    len: usize,
+    block: Height,
+    spare: Option<&'a mut [u8; 2 * WINDOW]>,
+}
+
+impl<'a> BareList<'a> {
+    pub fn new(bytes: &'a [u8], block: Height, spare: &'a mut [u8; 2 * WINDOW]) -> Self {
+        Self { bytes, len: bytes.len(), block, spare: Some(spare) }
     }
-    Ok(())
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<Option<(Entry<'a>, Fields<'a>)>, Malformed> {
+        if self.len == 0 {
+            return Ok(None);
+        }
+        if self.bytes.len() < WINDOW {
+            let spare = self.spare.take().ok_or(Malformed)?;
+            spare[..self.len].copy_from_slice(self.bytes);
+            self.bytes = spare;
+        }
+        let (entry, fields, used) = read(self.bytes.first_chunk().ok_or(Malformed)?, self.block)?;
+        (self.bytes, self.len, self.block) =
+            (&self.bytes[used..], self.len.checked_sub(used).ok_or(Malformed)?, entry.block());
+        Ok(Some((entry, fields)))
+    }
+}
+
+/// Gives each entry that comes `next` with its token's address, for which it has asked a batch earlier.
+#[inline(always)]
+pub fn each_with_token<'a>(
+    contracts: &Contracts,
+    mut next: impl FnMut() -> Result<Option<(Entry<'a>, Fields<'a>)>, Malformed>,
+    mut take: impl FnMut(Entry<'a>, Fields<'a>, Address) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    let mut batch = [None; 48];
+    loop {
+        let mut len = 0;
+        while len < batch.len()
+            && let Some((entry, fields)) = next()?
+        {
+            fields.token().prefetch(contracts);
+            (batch[len], len) = (Some(entry), len + 1);
+        }
+        for &entry in batch[..len].iter().flatten() {
+            let fields = entry.fields()?;
+            take(entry, fields, fields.token().address(contracts)?)?;
+        }
+        if len < batch.len() {
+            return Ok(());
+        }
+    }
+}
+
+/// Entries that are spread over much memory, each of which is asked for some time before it is given.
+#[inline(always)]
+pub fn prefetching<'a>(entries: &[Entry<'a>]) -> impl Iterator<Item = Entry<'a>> {
+    entries.iter().enumerate().map(|(nth, &entry)| {
+        entries.get(nth + corvid::PREFETCH_DISTANCE).inspect(|later| later.prefetch());
+        entry
+    })
 }
 
 /// Bytes that are written a window at a time.

@@ -2,12 +2,12 @@
 //!
 //! A lane is a list, followed by its saved sums. It is cut into *stretches*, each with a *mark* that says where it ends.
 
-use super::entry::{Buffer, Entry, List, WINDOW};
+use super::entry::{Buffer, Entry, Fields, List, WINDOW, each_with_token, prefetching};
 use super::kind::STREAMS;
 use super::sums::{LEVELS, Sums};
 use super::{Malformed, require, take, take_array, take_number};
 use crate::token_range::{FINEST, TokenRange, finest_of};
-use corvid::{Height, varint};
+use corvid::{Address, Height, varint};
 use itertools::Itertools;
 use ledger::Contracts;
 use std::cell::Cell;
@@ -149,7 +149,7 @@ pub fn write<'a>(
             .filter(move |it| it.1.stream == stream)
     };
     let mut bytes = [0; STREAMS];
-    for entry in loose {
+    for entry in prefetching(loose) {
         bytes[entry.fields()?.kind().stream()] += entry.len() as u64;
     }
     let bits: [u8; STREAMS] = std::array::from_fn(|stream| {
@@ -161,22 +161,18 @@ pub fn write<'a>(
     // Only small lanes are cut further. A large one is copied as it is read.
     let mut dealt = bits.map(|bits| vec![Vec::new(); 1 << bits]);
     let mut copied = bits.map(|bits| vec![Vec::new(); 1 << bits]);
-    let mut deal = |entry: Entry<'a>| {
-        let fields = entry.fields()?;
-        let (stream, mut nth) = (fields.kind().stream(), 0);
-        if bits[stream] > 0 {
-            nth = finest_of(&fields.token().address(contracts)?) >> (MOST_BITS - bits[stream]);
-        }
-        dealt[stream][usize::from(nth)].push(entry);
+    let mut deal = |entry: Entry<'a>, fields: Fields<'a>, token: Address| {
+        let stream = fields.kind().stream();
+        dealt[stream][usize::from(finest_of(&token) >> (MOST_BITS - bits[stream]))].push(entry);
         Ok(())
     };
-    loose.iter().copied().try_for_each(&mut deal)?;
+    let mut rest = prefetching(loose);
+    each_with_token(contracts, || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose(), &mut deal)?;
     for (busy, lane) in (0..STREAMS).flat_map(lanes) {
+        let mut list = busy.list(lane)?;
         match lane.bits == bits[lane.stream] {
-            true => {
-                copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(busy.list(lane)?)
-            }
-            false => busy.list(lane)?.each(|entry, _| deal(entry)).map(drop)?,
+            true => copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(list),
+            false => each_with_token(contracts, || list.next(), &mut deal)?,
         }
     }
 
@@ -194,10 +190,11 @@ pub fn write<'a>(
             };
             let bytes = entries.iter().map(|it| it.len()).chain(lists.iter().map(|it| it.bytes().len())).sum();
             match lists.is_empty() {
-                true => writer.put_lane(entries.into_iter(), bytes, &mut table)?,
+                true => writer.put_lane(prefetching(&entries), bytes, &mut table)?,
                 false => {
                     let is_before = |a: &Entry<'_>, b: &Entry<'_>| a.block() < b.block();
-                    let all = lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(entries, is_before);
+                    let all =
+                        lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(prefetching(&entries), is_before);
                     writer.put_lane(all, bytes, &mut table)?;
                 }
             }

@@ -1,7 +1,7 @@
 //! What one question needs of one account, and how it is turned into legs and totals.
 
-use super::entry::{self, BLOCK_BITS, Body, Buffer, Entry, Token, WINDOW};
-use super::kind::Kind;
+use super::entry::{self, BLOCK_BITS, BareList, Body, Buffer, Entry, Token, WINDOW};
+use super::kind::{Kind, NAMED, TOKEN};
 use super::{Malformed, sums, take, take_array, take_number};
 use crate::{Leg, Total, Visitor, Want};
 use bytes::Bytes;
@@ -71,17 +71,22 @@ impl Slice {
     /// Gives just what `want` asks for. That is the one that it was read for, though its span may end sooner under
     /// [`Detail::Legs`](crate::Detail::Legs). Legs come in no order. Pure CPU.
     pub fn visit(&self, want: &Want, contracts: &Contracts, visitor: &mut impl Visitor) -> Result<(), Malformed> {
-        let (bytes, filter) = (&mut &self.pieces[..], Filter::new(want, self.pieces.len()));
+        let (bytes, filter) = (&mut &self.pieces[..], Filter::new(want, contracts, self.pieces.len()));
         while !bytes.is_empty() {
             let ([number], block, len) = (take_array(bytes)?, take_number(bytes)?, take_number(bytes)?);
             let piece = take(bytes, len as usize)?;
             match number {
                 0 => visit_list(piece, block, &filter, contracts, visitor)?,
-                1 | 2 => sums::each_total(piece, contracts, |total| match (filter.has(&total.token), number) {
-                    (false, _) => {}
-                    (true, 1) => visitor.total(&total),
-                    (true, _) => visitor.total(&Total { amount: -total.amount, count: -total.count, ..total }),
-                })?,
+                1 | 2 => sums::each_total(
+                    piece,
+                    contracts,
+                    |token| filter.may_have(token),
+                    |total| match (filter.has(&total.token), number) {
+                        (false, _) => {}
+                        (true, 1) => visitor.total(&total),
+                        (true, _) => visitor.total(&Total { amount: -total.amount, count: -total.count, ..total }),
+                    },
+                )?,
                 _ => return Err(Malformed),
             }
         }
@@ -96,17 +101,26 @@ fn visit_list(
     contracts: &Contracts,
     visitor: &mut impl Visitor,
 ) -> Result<(), Malformed> {
-    let Want { span, tokens, .. } = *filter.want;
-    entry::each_of_bare(list, block, |block, fields| {
-        if span.contains(block) {
-            let token = fields.token().address(contracts)?;
-            if filter.has(&token) {
-                fields.expand(block, token, |leg| {
-                    if tokens.has_items || leg.item.is_none() {
-                        visitor.leg(leg);
-                    }
-                });
+    let (span, tokens, mut spare) = (filter.want.span, filter.want.tokens, [0; 2 * WINDOW]);
+    let mut list = BareList::new(list, block, &mut spare);
+    let next = || {
+        while let Some((entry, fields)) = list.next()?.filter(|(entry, _)| entry.block() < span.end) {
+            if entry.block() >= span.start
+                && (tokens.has_items || fields.kind().has(TOKEN | NAMED))
+                && filter.may_have(fields.token())
+            {
+                return Ok(Some((entry, fields)));
             }
+        }
+        Ok(None)
+    };
+    entry::each_with_token(contracts, next, |entry, fields, token| {
+        if filter.has(&token) {
+            fields.expand(entry.block(), token, |leg| {
+                if tokens.has_items || leg.item.is_none() {
+                    visitor.leg(leg);
+                }
+            });
         }
         Ok(())
     })
@@ -115,31 +129,44 @@ fn visit_list(
 /// Tells the wanted tokens.
 struct Filter<'a> {
     want: &'a Want,
-    /// A bit for each value of an address's last twelve bits that a wanted token may have. It spares most searches.
-    sieve: Option<Box<[u64; 64]>>,
+    /// If only some are wanted of a large slice, it has a bit for each spelling of those. It spares most look-ups.
+    sieve: Option<Box<[u64; SIEVE_WORDS]>>,
 }
 
+const SIEVE_WORDS: usize = 256;
+
 impl<'a> Filter<'a> {
-    fn new(want: &'a Want, bytes: usize) -> Self {
-        let sieve = want.only.as_ref().filter(|only| bytes > 1024 + 8 * only.len()).map(|only| {
-            let mut sieve = Box::new([0; 64]);
-            only.iter().map(Self::place).for_each(|(word, bit)| sieve[word] |= bit);
+    fn new(want: &'a Want, contracts: &Contracts, bytes: usize) -> Self {
+        let sieve = want.only.as_ref().filter(|only| bytes > 1024 + 64 * only.len()).map(|only| {
+            let (mut sieve, mut ids) = (Box::new([0; SIEVE_WORDS]), Vec::new());
+            contracts.ids_of(only, &mut ids);
+            let spellings =
+                only.iter().zip(ids).flat_map(|(token, id)| [Token::Unlisted(*token), Token::new(token, id)]);
+            spellings.map(Self::place).for_each(|(word, bit)| sieve[word] |= bit);
             sieve
         });
         Self { want, sieve }
     }
 
     #[inline(always)]
-    fn place(token: &Address) -> (usize, u64) {
-        (usize::from(token[18] % 64), 1 << (token[19] % 64))
+    fn place(token: Token) -> (usize, u64) {
+        let number = match token {
+            Token::Listed(id) => id as usize,
+            Token::Unlisted(address) => u16::from_le_bytes([address[18], address[19]]).into(),
+        };
+        (number / 64 % SIEVE_WORDS, 1 << (number % 64))
+    }
+
+    #[inline(always)]
+    fn may_have(&self, token: Token) -> bool {
+        self.sieve.as_ref().is_none_or(|sieve| {
+            let (word, bit) = Self::place(token);
+            sieve[word] & bit != 0
+        })
     }
 
     #[inline(always)]
     fn has(&self, token: &Address) -> bool {
-        let is_listed = |only: &Vec<Address>| {
-            let (word, bit) = Self::place(token);
-            self.sieve.as_ref().is_none_or(|sieve| sieve[word] & bit != 0) && only.binary_search(token).is_ok()
-        };
-        self.want.only.as_ref().is_none_or(is_listed) && self.want.tokens.has(token)
+        self.want.tokens.has(token) && self.want.only.as_ref().is_none_or(|only| only.binary_search(token).is_ok())
     }
 }

@@ -121,7 +121,8 @@ fn put_rows(rows: impl Iterator<Item = ((Token, Kind, U256), Sum)>, out: &mut Ve
     rows.sort_unstable_by_key(|&(subject, _)| subject);
     for ((token, kind, id), Sum { amount, count }) in rows {
         let (mut spelt, (magnitude, len)) = ([0; 20], amount.magnitude());
-        let spelling = token.put(&mut spelt);
+        let spelling = token.spelling();
+        token.put(&mut spelt);
         let sign = if amount.is_negative() { NEGATIVE } else { 0 };
         out.extend([kind.0, len as u8 | sign, (id.byte_len() as u8) << 2 | spelling]);
         out.extend(&spelt[..Token::len(spelling)]);
@@ -132,9 +133,14 @@ fn put_rows(rows: impl Iterator<Item = ((Token, Kind, U256), Sum)>, out: &mut Ve
     (out.len() - start) as u64
 }
 
-/// Gives the totals of saved sums.
+/// Gives the totals of saved sums, for the tokens that may be wanted.
 #[inline(always)]
-pub fn each_total(mut bytes: &[u8], contracts: &Contracts, mut give: impl FnMut(Total)) -> Result<(), Malformed> {
+pub fn each_total(
+    mut bytes: &[u8],
+    contracts: &Contracts,
+    may_want: impl Fn(Token) -> bool,
+    mut give: impl FnMut(Total),
+) -> Result<(), Malformed> {
     let bytes = &mut bytes;
     while !bytes.is_empty() {
         let [kind, signed_len, lens] = take_array(bytes)?;
@@ -151,6 +157,9 @@ pub fn each_total(mut bytes: &[u8], contracts: &Contracts, mut give: impl FnMut(
         let count: u64 = varint::take(bytes).ok_or(Malformed)?;
         // No lane has 2^48 entries, so many of these can be added up.
         require(len <= 38 && count >> 48 == 0)?;
+        if !may_want(token) {
+            continue;
+        }
         let (token, form, count) =
             (token.address(contracts)?, kind.form(), (count >> 1) as i64 ^ -((count & 1) as i64));
         if kind.has(TOKEN | ITEM) {

@@ -187,7 +187,7 @@ fn collect(
         if wallets.is_none() || names.any(is_wanted) {
             let is_party =
                 wallets.is_none() || parties(&event, event.form()).iter().flatten().any(|it| is_wanted(&it.0));
-            found.add_other(page.position(number), &event, is_party && decoder.outcome(&event).code().is_skip());
+            found.add_other(page, number, &event, is_party && decoder.outcome(&event).code().is_skip());
         }
     }
     found.mute_echoes(first);

@@ -2,51 +2,25 @@
 
 use crate::chain::{self, Log, SIMULATED, TRANSFER, blocks, decoder, log, word};
 use crate::stored::{Stored, columns, whole};
-use corvid::{Address, B256, Position, VerifiedBlock};
+use corvid::{Address, B256, VerifiedBlock};
 use proptest::collection::vec;
 use proptest::prelude::*;
-use segment::{AnyOf, Decoder, Key, Sealed, Sealer, Transfers, Watch, seal, verify};
+use segment::{AnyOf, Decoder, Key, Sealed, Sealer, Transfers, seal, verify};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// So many of the first events are sealed again for each address that they name.
-const WATCHED_EVENTS: usize = 6;
-
-fn watched(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, address: Address) -> Transfers {
-    let mut sealer =
-        Sealer::watching(std::slice::from_ref(decoder), 0, Arc::new(Watch::new([address].into_iter())), None);
-    blocks.iter().for_each(|block| sealer.push(block).unwrap());
-    sealer.finish(&[]).unwrap().transfers
-}
-
-/// Whether an event is among the rows, the irregular events and the undecoded ones.
-fn parts_at(found: &Transfers, at: Position) -> [bool; 3] {
-    let is_row = found.rows.iter().any(|it| it.position == at);
-    [is_row, found.irregular.iter().any(|it| it.position == at), found.undecoded.iter().any(|it| it.position == at)]
-}
-
-/// Checks that a page has every key of its events, and every key that a filter on one of their values gives. A watch for
-/// any address that an event names must keep it.
+/// Checks that a page has every key of its events, and every key that a filter on one of their values gives.
 fn check(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Sealed {
     let sealed = seal(blocks, &[], std::slice::from_ref(decoder)).unwrap();
     assert!(sealed.keys.iter().flat_map(|page| page.span.heights()).eq(sealed.summary.span().heights()));
     let pages: Vec<BTreeSet<_>> = sealed.keys.iter().map(|page| page.fingerprints.iter().copied().collect()).collect();
     let scan = whole(decoder, "events");
-    for (nth, (at, event)) in chain::events(blocks).enumerate() {
+    for (at, event) in chain::events(blocks) {
         let mut keys = vec![Key::Contract(event.contract.into()), Key::Transaction(event.tx_hash.into())];
         let moved = event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]);
         keys.extend(event.form().iter().flat_map(|_| event.names()).chain(moved).map(|it| Key::Address(it.into())));
         let parties = event.topics.iter().filter(|topic| topic[..12] == [0; 12]);
         keys.extend(parties.map(|topic| Key::Address(Address::from_word(topic.into()))));
-        for key in keys.iter().filter(|_| nth < WATCHED_EVENTS) {
-            if let &Key::Address(address) = key {
-                assert_eq!(
-                    parts_at(&watched(blocks, decoder, address), at),
-                    parts_at(&sealed.transfers, at),
-                    "{event:?}"
-                );
-            }
-        }
         for (nth, topic) in event.topics.iter().enumerate() {
             let filter = AnyOf { columns: columns(&scan, &[&format!("topic{nth}")]), values: vec![topic.into()] };
             keys.extend(filter.keys(&scan.table).into_iter().flat_map(|keys| [keys[0]]));
@@ -125,26 +99,10 @@ fn fingerprints_never_change() {
     assert_eq!(fingerprints, [0x698a43ab80781198, 0xb913e9e537c85b7c, 0xcda092e6dd2e0192]);
 }
 
-/// With so many contracts, a page's dictionary has some of them twice.
 #[test]
-fn a_listed_contract_shows_each_sign_once() {
-    let contract = |nth: u32| Address::from_word(corvid::Header::hash_content(&nth.to_le_bytes()));
-    let mut contracts = ledger::Contracts::default();
-    contracts.extend((0..1500).map(contract));
-    let block = || vec![Vec::from_iter((0..1500).map(|nth| Log { contract: contract(nth).into(), ..Log::default() }))];
-    let mut sealer = Sealer::watching(&[decoder(&[]).unwrap()], 0, Default::default(), None);
-    sealer.use_contracts(&contracts);
-    blocks(&[block(), block()]).iter().for_each(|block| sealer.push(block).unwrap());
-    let listed = sealer.finish(&[]).unwrap().transfers.emissions.unwrap().listed;
-    assert!(listed.iter().map(|emission| emission.contract).eq(0..1500));
-}
-
-#[test]
-fn draining_a_sealer_gives_each_kept_event_once() {
-    let names = chain::events(&SIMULATED.blocks).step_by(9).flat_map(|(_, event)| event.names().map(Address::from));
-    let watch = Arc::new(Watch::new(Vec::from_iter(names).into_iter()));
+fn draining_a_sealer_gives_each_event_once() {
     let [drained, whole] = [true, false].map(|is_drained| {
-        let mut sealer = Sealer::watching(std::slice::from_ref(&SIMULATED.decoder), 0, watch.clone(), None);
+        let mut sealer = Sealer::new(std::slice::from_ref(&SIMULATED.decoder), 0);
         let (mut found, mut parts) = ([const { Vec::new() }; 3], 0);
         let mut take = |some: &Transfers| {
             found[0].extend(some.rows.iter().map(|it| (it.position, vec![some.accounts[it.sender as usize]])));
@@ -160,7 +118,7 @@ fn draining_a_sealer_gives_each_kept_event_once() {
         }
         let rest = sealer.finish(&[]).unwrap().transfers;
         take(&rest);
-        (parts, (found, rest.emissions))
+        (parts, found)
     });
     assert!(drained.0 > 2 && drained.1 == whole.1);
 }
