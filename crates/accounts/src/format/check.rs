@@ -1,6 +1,6 @@
 //! Reads a whole shard back, and checks all that a look-up relies on.
 
-use super::entry::{Entry, each_with_token};
+use super::entry::{Resolved, each_resolved};
 use super::fingerprint::of_subject;
 use super::key::Key;
 use super::lanes::{Busy, Lane};
@@ -46,7 +46,7 @@ pub fn read_back(shard: &Bytes, contracts: &Contracts) -> Result<Fingerprint, Ma
 }
 
 /// A page's accounts, and its entries, each with its account's place.
-type Room<'a> = (Vec<Address>, Vec<(Entry<'a>, usize)>);
+type Room<'a> = (Vec<Address>, Vec<(Resolved<'a>, usize)>);
 
 struct Shard<'a> {
     bytes: &'a [u8],
@@ -90,8 +90,7 @@ impl<'a> Shard<'a> {
             match account {
                 Account::List(mut list) => {
                     while let Some((entry, fields)) = list.next()? {
-                        fields.token().prefetch(self.contracts);
-                        entries.push((entry, addresses.len()));
+                        entries.push((fields.resolve(entry, self.contracts)?, addresses.len()));
                     }
                     addresses.push(key.address());
                     require(list.block < span.end)?;
@@ -102,11 +101,9 @@ impl<'a> Shard<'a> {
             }
             last = Some(key);
         }
-        for &(entry, nth) in &*entries {
-            let (fields, account) = (entry.fields()?, &addresses[nth]);
-            fields.expand(
-                entry.block(),
-                fields.token().address(self.contracts)?,
+        for (resolved, nth) in &*entries {
+            let account = &addresses[*nth];
+            resolved.each_leg(
                 #[inline(always)]
                 |leg| take(account, leg),
             );
@@ -117,7 +114,7 @@ impl<'a> Shard<'a> {
     #[inline(never)]
     fn lane(
         &self,
-        busy: &Busy<'_>,
+        busy: &Busy<'a>,
         lane: &Lane,
         account: &Address,
         take: &mut impl FnMut(&Address, &Leg),
@@ -128,14 +125,12 @@ impl<'a> Shard<'a> {
         let (mut running, mut entries) = (Checksums::default(), 0);
         for [from, to] in marks.array_windows() {
             let mut list = busy.between(from, to)?;
-            each_with_token(
+            each_resolved(
                 self.contracts,
                 || list.next(),
-                |entry, fields, token| {
-                    require(fields.kind().stream() == lane.stream && lane.tokens.has(&token))?;
-                    fields.expand(
-                        entry.block(),
-                        token,
+                |resolved| {
+                    require(resolved.fields.kind().stream() == lane.stream && lane.tokens.has(resolved.token))?;
+                    resolved.each_leg(
                         #[inline(always)]
                         |leg| {
                             let &Leg { token, item, form, role, amount, .. } = leg;

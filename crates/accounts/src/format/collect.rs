@@ -1,6 +1,6 @@
 //! Encodes a segment's entries while it is sealed, and deals them out by their accounts' first bits.
 
-use super::entry::{BLOCK_BITS, Body, Entry, Token, WINDOW, Window};
+use super::entry::{BLOCK_BITS, Body, Entry, Measured, Token, WINDOW, Window};
 use super::key::{Key, array};
 use super::kind::{ITEM, Kind, NAMED, TOKEN};
 use super::{Malformed, fingerprint};
@@ -85,7 +85,7 @@ impl Collector {
         each_leg(transfers, undecoded.family, |account, leg| {
             let (token, zero) = (Token::Unlisted(leg.token), &U256::ZERO);
             undecoded
-                .add(account, &Body { kind: Kind::UNDECODED, position: leg.position, token, id: zero, amount: zero });
+                .add_seldom(account, &Body { kind: Kind::UNDECODED, position: leg.position, token, id: zero, amount: zero });
         });
         self.families.iter_mut().for_each(|family| family.measure(transfers, [row_ids, other_ids]));
     }
@@ -157,15 +157,15 @@ impl Dealer {
         let (sender, recipient) =
             (&transfers.accounts[row.sender as usize], &transfers.accounts[row.recipient as usize]);
         let token = Token::new(&transfers.contracts[row.token as usize], id);
-        let body = |role| {
-            let kind = Kind::new(Form::Transfer, role, TOKEN);
-            Body { kind, position: row.position, token, id: &U256::ZERO, amount: &row.amount }
-        };
-        if sender == recipient {
-            return self.add_seldom(sender, &body(Role::ToSelf));
+        let kind = |role| Kind::new(Form::Transfer, role, TOKEN);
+        let role = if sender == recipient { Role::ToSelf } else { Role::Sent };
+        let mut body =
+            Body { kind: kind(role), position: row.position, token, id: &U256::ZERO, amount: &row.amount }.measure();
+        self.add(sender, &body);
+        if role == Role::Sent {
+            body.layout.kind = kind(Role::Received);
+            self.add(recipient, &body);
         }
-        self.add(sender, &body(Role::Sent));
-        self.add(recipient, &body(Role::Received));
     }
 
     fn add_irregular(&mut self, transfers: &Transfers, event: &Irregular, id: u32) {
@@ -203,11 +203,11 @@ impl Dealer {
 
     #[inline(never)]
     fn add_seldom(&mut self, account: &Address, body: &Body<'_>) {
-        self.add(account, body);
+        self.add(account, &body.measure());
     }
 
     #[inline(always)]
-    fn add(&mut self, account: &Address, body: &Body<'_>) {
+    fn add(&mut self, account: &Address, measured: &Measured<'_>) {
         let key = Key::of(account);
         let partition = key.prefix(PARTITION_BITS);
         let open = &mut self.open[partition as usize];
@@ -218,9 +218,9 @@ impl Dealer {
         prefetch(&record[WINDOW]);
         key.put(0, record.first_chunk_mut().expect("it starts with a key"));
         // A block that is too high reads back as another, and the run is refused.
-        record[Key::BYTES..Key::BYTES + 8].copy_from_slice(&body.position.block.to_le_bytes());
+        record[Key::BYTES..Key::BYTES + 8].copy_from_slice(&measured.body.position.block.to_le_bytes());
         let window: &mut Window = record.last_chunk_mut().expect("it ends with a window");
-        let len = body.put(window);
+        let len = measured.put(window);
         record[RECORD_HEAD - 1] = len as u8;
         open.len = open.len.wrapping_add(RECORD_HEAD).wrapping_add(len);
     }

@@ -17,25 +17,58 @@ pub type Window = [u8; WINDOW];
 /// The blocks that can be stored. The emitters' facts have the same limit.
 pub const BLOCK_BITS: u32 = 40;
 
-/// The bits of a head, after the code of its layout.
-const GAP_SHIFT: u32 = 8;
+/// A head has the code of a layout in a byte, that of the gap's length in two bits, and then that of the token's.
 const TOKEN_SHIFT: u32 = 10;
-const WIDE_SHIFT: u32 = 12;
-const TX_SHIFT: u32 = 13;
-const EVENT_SHIFT: u32 = 21;
-const HIGH_TX_SHIFT: u32 = 30;
 
 /// The bytes of a head whose layout or position is unusual.
-const LONG_HEAD: usize = 13;
+const LONG_HEAD: u8 = 13;
+
+/// The bits that a position has in a head. The first flag adds a fourth byte, and the second two more.
+mod place {
+    const WIDE: u64 = 1 << 12;
+    const WIDER: u64 = 1 << 31;
+
+    /// `None` if it does not fit.
+    #[inline(always)]
+    pub fn spread(tx: u32, event: u32) -> Option<u64> {
+        let (tx, event) = (u64::from(tx), u64::from(event));
+        let bits = (tx & 0xff) << 13 | (event & 0x7f) << 21 | (tx >> 8 & 7) << 28 | tx >> 11 << 32 | event >> 7 << 39;
+        let flags = (u64::from(bits >> 24 != 0) * WIDE) | (u64::from(bits >> 32 != 0) * WIDER);
+        (tx >> 18 | event >> 16 == 0).then_some(bits | flags)
+    }
+
+    #[inline(always)]
+    pub fn head_len(head: u64) -> u8 {
+        let is_wide = u8::from(head & WIDE != 0);
+        3 + is_wide + 2 * (is_wide & u8::from(head & WIDER != 0))
+    }
+
+    #[inline(always)]
+    pub fn gather(head: u64, len: u8) -> [u32; 2] {
+        let bits = head & !(u64::MAX << (8 * (len & 7)));
+        [bits >> 13 & 0xff | (bits >> 28 & 7) << 8 | (bits >> 32 & 0x7f) << 11, bits >> 21 & 0x7f | bits >> 39 << 7]
+            .map(|it| it as u32)
+    }
+}
 
 /// A gap of this many blocks takes six bytes.
 const LONG_GAP: u64 = 1 << 23;
 
 /// How a token is spelt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Token {
     Listed(u32),
     Unlisted(Address),
+}
+
+impl std::hash::Hash for Token {
+    #[inline(always)]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        match self {
+            Self::Listed(id) => id.hash(hasher),
+            Self::Unlisted(address) => super::key::words(&address.0.0).hash(hasher),
+        }
+    }
 }
 
 impl Token {
@@ -50,14 +83,6 @@ impl Token {
         match self {
             Self::Listed(id) => contracts.get(id).copied().ok_or(Malformed),
             Self::Unlisted(address) => Ok(address),
-        }
-    }
-
-    /// The dictionary is larger than the processor's cache, so a loop asks for addresses some time before it needs them.
-    #[inline(always)]
-    pub fn prefetch(self, contracts: &Contracts) {
-        if let Self::Listed(id) = self {
-            contracts.get(id).into_iter().for_each(prefetch);
         }
     }
 
@@ -103,45 +128,59 @@ pub struct Body<'a> {
     pub amount: &'a U256,
 }
 
-impl Body<'_> {
+impl<'a> Body<'a> {
+    /// Works out all that the two sides of a transfer have in common.
+    #[inline(always)]
+    pub fn measure(self) -> Measured<'a> {
+        let layout = Layout { kind: self.kind, id: byte_len(self.id), amount: byte_len(self.amount) };
+        let place = place::spread(self.position.tx_index, self.position.event_index);
+        Measured { body: self, layout, place, spelling: self.token.spelling() }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Measured<'a> {
+    pub body: Body<'a>,
+    pub layout: Layout,
+    place: Option<u64>,
+    spelling: u8,
+}
+
+impl Measured<'_> {
     /// Gives its length.
     #[inline(always)]
     pub fn put(&self, out: &mut Window) -> usize {
-        let Position { tx_index: tx, event_index: event, .. } = self.position;
-        let layout = Layout { kind: self.kind, id: byte_len(self.id), amount: byte_len(self.amount) };
-        let (code, spelling) = (layout.code(), self.token.spelling());
-        let mut at = if code != UNUSUAL && tx >> 10 | event >> 9 == 0 {
-            let is_wide = u32::from(tx >> 8 | event >> 3 != 0);
-            let place = (tx & 0xff) << TX_SHIFT | event << EVENT_SHIFT | tx >> 8 << HIGH_TX_SHIFT;
-            out[..4].copy_from_slice(
-                &(u32::from(code) | u32::from(spelling) << TOKEN_SHIFT | is_wide << WIDE_SHIFT | place).to_le_bytes(),
-            );
-            3 + is_wide as usize
-        } else {
-            std::hint::cold_path();
-            out[..5].copy_from_slice(&[
-                UNUSUAL,
-                spelling << (TOKEN_SHIFT - 8),
-                layout.kind.0,
-                layout.id,
-                layout.amount,
-            ]);
-            out[5..9].copy_from_slice(&tx.to_le_bytes());
-            out[9..LONG_HEAD].copy_from_slice(&event.to_le_bytes());
-            LONG_HEAD
-        };
-        if self.kind == Kind::UNDECODED {
+        let Self { body, layout, place, spelling } = *self;
+        let mut at = match (layout.code(), place) {
+            (code, Some(place)) if code != UNUSUAL => {
+                out[..8].copy_from_slice(&(u64::from(code) | u64::from(spelling) << TOKEN_SHIFT | place).to_le_bytes());
+                place::head_len(place)
+            }
+            _ => {
+                std::hint::cold_path();
+                out[..5].copy_from_slice(&[
+                    UNUSUAL,
+                    spelling << (TOKEN_SHIFT - 8),
+                    layout.kind.0,
+                    layout.id,
+                    layout.amount,
+                ]);
+                out[5..9].copy_from_slice(&body.position.tx_index.to_le_bytes());
+                out[9..13].copy_from_slice(&body.position.event_index.to_le_bytes());
+                LONG_HEAD
+            }
+        } as usize;
+        if layout.kind == Kind::UNDECODED {
             return at;
         }
-        self.token.put(&mut out[at..]);
+        body.token.put(&mut out[at..]);
         at += Token::len(spelling);
-        for (number, len) in [(self.id, layout.id), (self.amount, layout.amount)] {
-            if len > 0 {
-                out[at & 127..][..32].copy_from_slice(number.as_le_slice());
-            }
-            at += usize::from(len);
+        if layout.id > 0 {
+            out[at..at + 32].copy_from_slice(body.id.as_le_slice());
+            at += usize::from(layout.id);
         }
-        at
+        out[at & 127..][..32].copy_from_slice(body.amount.as_le_slice());
+        at + usize::from(layout.amount)
     }
 }
 
@@ -158,30 +197,29 @@ fn byte_len(number: &U256) -> u8 {
 #[derive(Clone, Copy)]
 pub struct Fields<'a> {
     window: &'a Window,
-    head: u32,
     layout: Layout,
-    token_at: usize,
-    id_at: usize,
+    token_at: u8,
+    id_at: u8,
 }
 
 impl<'a> Fields<'a> {
     #[inline(always)]
     pub fn new(window: &'a Window) -> Result<Self, Malformed> {
-        let head = u32::from_le_bytes(array(window));
+        let head = u64::from_le_bytes(array(window));
         let (layout, token_at) = if head as u8 != UNUSUAL {
-            (LAYOUTS[usize::from(head as u8)], 3 + (head >> WIDE_SHIFT & 1) as usize)
+            (LAYOUTS[usize::from(head as u8)], place::head_len(head))
         } else {
             std::hint::cold_path();
             require(window[3].max(window[4]) <= 32)?;
             (Layout { kind: Kind::checked(window[2])?, id: window[3], amount: window[4] }, LONG_HEAD)
         };
         let token = if layout.kind == Kind::UNDECODED { 0 } else { Token::len((head >> TOKEN_SHIFT) as u8) };
-        Ok(Self { window, head, layout, token_at, id_at: token_at + token })
+        Ok(Self { window, layout, token_at, id_at: token_at.wrapping_add(token as u8) })
     }
 
     #[inline(always)]
     fn len(&self) -> usize {
-        self.id_at.wrapping_add(self.layout.id.into()).wrapping_add(self.layout.amount.into())
+        self.id_at.wrapping_add(self.layout.id).wrapping_add(self.layout.amount).into()
     }
 
     #[inline(always)]
@@ -194,7 +232,19 @@ impl<'a> Fields<'a> {
         if self.kind() == Kind::UNDECODED {
             return Token::Unlisted(Address::ZERO);
         }
-        Token::read((self.head >> TOKEN_SHIFT) as u8, &self.window[self.token_at & 127..])
+        Token::read(self.window[1] >> (TOKEN_SHIFT - 8), &self.window[usize::from(self.token_at & 127)..])
+    }
+
+    /// Finds its token's address, and asks for it. The dictionary is larger than the processor's cache, so the caller
+    /// does other work before it reads that.
+    #[inline(always)]
+    pub fn resolve(self, entry: Entry<'a>, contracts: &'a Contracts) -> Result<Resolved<'a>, Malformed> {
+        let token = match self.token() {
+            Token::Listed(id) => contracts.get(id).inspect(|&address| prefetch(address)),
+            Token::Unlisted(_) if self.kind() == Kind::UNDECODED => Some(&Address::ZERO),
+            Token::Unlisted(_) => self.window[usize::from(self.token_at & 127)..].first_chunk::<20>().map(Into::into),
+        };
+        Ok(Resolved { stamp: entry.stamp, fields: self, token: token.ok_or(Malformed)? })
     }
 
     #[inline(always)]
@@ -204,11 +254,11 @@ impl<'a> Fields<'a> {
 
     #[inline(always)]
     pub fn amount(&self) -> U256 {
-        self.number(self.id_at.wrapping_add(self.layout.id.into()), self.layout.amount)
+        self.number(self.id_at.wrapping_add(self.layout.id), self.layout.amount)
     }
 
     #[inline(always)]
-    fn number(&self, at: usize, len: u8) -> U256 {
+    fn number(&self, at: u8, len: u8) -> U256 {
         static MASKS: [[u64; 4]; 64] = {
             let (mut masks, mut len) = ([[0; 4]; 64], 1);
             while len <= 32 {
@@ -218,31 +268,45 @@ impl<'a> Fields<'a> {
             }
             masks
         };
-        let (bytes, mask) = (&self.window[at & 127..], &MASKS[usize::from(len & 63)]);
+        let (bytes, mask) = (&self.window[usize::from(at & 127)..], &MASKS[usize::from(len & 63)]);
         let limb = |nth: usize| u64::from_le_bytes(array(&bytes[8 * nth..])) & mask[nth];
         U256::from_limbs([limb(0), limb(1), limb(2), limb(3)])
     }
 
     #[inline(always)]
     fn position(&self, block: Height) -> Position {
-        if self.token_at == LONG_HEAD {
+        let [tx_index, event_index] = if self.token_at == LONG_HEAD {
             std::hint::cold_path();
-            let [tx_index, event_index] = [5, 9].map(|at| u32::from_le_bytes(array(&self.window[at..])));
-            return Position { block, tx_index, event_index };
-        }
-        let head = self.head & if self.token_at == 3 { 0xff_ffff } else { u32::MAX };
-        let tx_index = head >> TX_SHIFT & 0xff | head >> HIGH_TX_SHIFT << 8;
-        Position { block, tx_index, event_index: head >> EVENT_SHIFT & 0x1ff }
+            [u32::from_le_bytes(array(&self.window[5..])), u32::from_le_bytes(array(&self.window[9..]))]
+        } else {
+            place::gather(u64::from_le_bytes(array(self.window)), self.token_at)
+        };
+        Position { block, tx_index, event_index }
+    }
+}
+
+/// An entry with the address of its token.
+#[derive(Clone, Copy)]
+pub struct Resolved<'a> {
+    stamp: u64,
+    pub fields: Fields<'a>,
+    pub token: &'a Address,
+}
+
+impl<'a> Resolved<'a> {
+    #[inline(always)]
+    pub fn entry(&self) -> Entry<'a> {
+        Entry { stamp: self.stamp, window: self.fields.window }
     }
 
-    /// Gives its legs. `token` is the address of its own.
     #[inline(always)]
-    pub fn expand(&self, block: Height, token: Address, mut take: impl FnMut(&Leg)) {
-        let (position, form) = (self.position(block), self.kind().form());
-        self.kind().expand(
+    pub fn each_leg(&self, mut take: impl FnMut(&Leg)) {
+        let Self { fields, token: &token, .. } = *self;
+        let (position, form) = (fields.position(self.entry().block()), fields.kind().form());
+        fields.kind().expand(
             #[inline(always)]
-            || self.id(),
-            self.amount(),
+            || fields.id(),
+            fields.amount(),
             #[inline(always)]
             |item, role, amount| take(&Leg { position, token, item, form, role, amount }),
         );
@@ -352,7 +416,7 @@ impl<'a> List<'a> {
 #[inline(always)]
 fn read(window: &Window, before: Height) -> Result<(Entry<'_>, Fields<'_>, usize), Malformed> {
     let fields = Fields::new(window)?;
-    let (len, mut gap_len) = (fields.len() & 127, (fields.head >> GAP_SHIFT & 3) as usize);
+    let (len, mut gap_len) = (fields.len() & 127, usize::from(window[1] & 3));
     let word = u64::from_le_bytes(array(&window[len..]));
     let mut gap = word & !(u64::MAX << (8 * gap_len));
     if gap >= LONG_GAP {
@@ -395,25 +459,23 @@ impl<'a> BareList<'a> {
     }
 }
 
-/// Gives each entry that comes `next` with its token's address, for which it has asked a batch earlier.
+/// Gives each entry that comes `next`, having resolved it a batch earlier.
 #[inline(always)]
-pub fn each_with_token<'a>(
-    contracts: &Contracts,
+pub fn each_resolved<'a>(
+    contracts: &'a Contracts,
     mut next: impl FnMut() -> Result<Option<(Entry<'a>, Fields<'a>)>, Malformed>,
-    mut take: impl FnMut(Entry<'a>, Fields<'a>, Address) -> Result<(), Malformed>,
+    mut take: impl FnMut(&Resolved<'a>) -> Result<(), Malformed>,
 ) -> Result<(), Malformed> {
-    let mut batch = [None; 48];
+    let mut batch = [const { None }; 64];
     loop {
         let mut len = 0;
         while len < batch.len()
             && let Some((entry, fields)) = next()?
         {
-            fields.token().prefetch(contracts);
-            (batch[len], len) = (Some(entry), len + 1);
+            (batch[len], len) = (Some(fields.resolve(entry, contracts)?), len + 1);
         }
-        for &entry in batch[..len].iter().flatten() {
-            let fields = entry.fields()?;
-            take(entry, fields, fields.token().address(contracts)?)?;
+        for resolved in batch[..len].iter().flatten() {
+            take(resolved)?;
         }
         if len < batch.len() {
             return Ok(());

@@ -5,7 +5,7 @@ use crate::{Fingerprint, Leg, Role};
 use corvid::{Address, Position, U256, token::Form};
 
 /// The digits of pi after those that keys use.
-const SALTS: [u64; 14] = [
+const SALTS: [u64; 13] = [
     0xa409_3822_299f_31d0,
     0x082e_fa98_ec4e_6c89,
     0x4528_21e6_38d0_1377,
@@ -19,37 +19,39 @@ const SALTS: [u64; 14] = [
     0xba7c_9045_f12c_7f99,
     0x24a1_9947_b391_6cf7,
     0x0801_f2e2_858e_fc16,
-    0x6369_20d8_7157_4e69,
 ];
 
 /// What one leg adds to a fingerprint. It does not depend on how the token is stored.
-///
-/// It is made of parts, so that legs of one account or of one event share most of the work.
 #[inline(always)]
 pub fn fingerprint(account: &Address, leg: &Leg) -> Fingerprint {
     let Position { block, tx_index, event_index } = leg.position;
-    let position = fold(block ^ SALTS[0], (u64::from(tx_index) << 32 | u64::from(event_index)) ^ SALTS[1]);
+    let [low, high, ..] = leg.amount.into_limbs();
+    let place = u64::from(tx_index) << 32 | u64::from(event_index);
+    let numbers = fold(low ^ SALTS[0], block ^ SALTS[1]) ^ fold(high ^ SALTS[2], place ^ SALTS[3]) ^ of_top(leg.amount);
     let subject = of_subject(&leg.token, leg.item, leg.form, leg.role);
-    let sum =
-        fold(position ^ of_number(leg.amount) ^ subject.rotate_left(23), of_address(account) ^ subject ^ SALTS[2]);
-    Fingerprint { count: 1, sum }
+    Fingerprint { count: 1, sum: fold(numbers ^ of_address(account, SALTS[4], SALTS[5]), subject) }
 }
 
-/// The hash of all that the legs of one total have in common.
+/// The hash of all that the legs of one total have in common. It is fit to multiply by, and not mixed throughout.
 #[inline(always)]
 pub fn of_subject(token: &Address, item: Option<U256>, form: Form, role: Role) -> u64 {
-    let kind = u64::from(item.is_some()) << 16 | (form as u64) << 8 | role as u64;
-    fold(of_address(token) ^ SALTS[3], item.map_or(0, of_number) ^ (kind + 1).wrapping_mul(SALTS[4]) ^ SALTS[5])
+    let of_item = |id: U256| fold(id.as_limbs()[0] ^ SALTS[6], id.as_limbs()[1] ^ SALTS[7]) ^ of_top(id).rotate_left(7);
+    of_address(token, SALTS[8], SALTS[9]) ^ item.map_or(0, of_item) ^ (form as u64) << 48 ^ (role as u64) << 40
 }
 
 #[inline(always)]
-fn of_address(address: &Address) -> u64 {
+fn of_address(address: &Address, first_salt: u64, last_salt: u64) -> u64 {
     let (first, middle, last) = words(&address.0.0);
-    fold(fold(first ^ SALTS[6], last ^ SALTS[7]) ^ u64::from(middle), SALTS[8])
+    fold(first ^ first_salt, last ^ last_salt) ^ u64::from(middle)
 }
 
+/// Of a number's upper half, which is nearly always zero.
 #[inline(always)]
-fn of_number(number: U256) -> u64 {
-    let [a, b, c, d] = number.into_limbs();
-    fold(a ^ SALTS[9], b ^ SALTS[10]) ^ fold(c ^ SALTS[11], d ^ SALTS[12]) ^ SALTS[13]
+fn of_top(number: U256) -> u64 {
+    let [.., low, high] = number.into_limbs();
+    if low | high == 0 {
+        return 0;
+    }
+    std::hint::cold_path();
+    fold(fold(low ^ SALTS[10], high ^ SALTS[11]), SALTS[12])
 }

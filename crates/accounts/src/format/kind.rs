@@ -54,12 +54,23 @@ impl Kind {
 
     #[inline(always)]
     pub fn role(self) -> Role {
-        [Role::Received, Role::Sent, Role::ToSelf, Role::Named][usize::from(self.0 & 3)]
+        match self.0 & 3 {
+            0 => Role::Received,
+            1 => Role::Sent,
+            2 => Role::ToSelf,
+            _ => Role::Named,
+        }
     }
 
     #[inline(always)]
     pub fn form(self) -> Form {
-        Form::ALL[usize::from(self.0 >> 2 & 7).min(Form::ALL.len() - 1)]
+        match self.0 >> 2 & 7 {
+            0 => Form::Transfer,
+            1 => Form::IndexedTransfer,
+            2 => Form::Wrapping,
+            3 => Form::MultiToken,
+            _ => Form::Other,
+        }
     }
 
     #[inline(always)]

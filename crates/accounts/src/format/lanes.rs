@@ -2,12 +2,12 @@
 //!
 //! A lane is a list, followed by its saved sums. It is cut into *stretches*, each with a *mark* that says where it ends.
 
-use super::entry::{Buffer, Entry, Fields, List, WINDOW, each_with_token, prefetching};
+use super::entry::{Buffer, Entry, List, Resolved, WINDOW, each_resolved, prefetching};
 use super::kind::STREAMS;
 use super::sums::{LEVELS, Sums};
 use super::{Malformed, require, take, take_array, take_number};
 use crate::token_range::{FINEST, TokenRange, finest_of};
-use corvid::{Address, Height, varint};
+use corvid::{Height, varint};
 use itertools::Itertools;
 use ledger::Contracts;
 use std::cell::Cell;
@@ -140,7 +140,7 @@ pub fn write<'a>(
     out: &mut Buffer,
     loose: &[Entry<'a>],
     stored: &[Busy<'a>],
-    contracts: &Contracts,
+    contracts: &'a Contracts,
 ) -> Result<Height, Malformed> {
     let lanes = |stream| {
         stored
@@ -161,18 +161,18 @@ pub fn write<'a>(
     // Only small lanes are cut further. A large one is copied as it is read.
     let mut dealt = bits.map(|bits| vec![Vec::new(); 1 << bits]);
     let mut copied = bits.map(|bits| vec![Vec::new(); 1 << bits]);
-    let mut deal = |entry: Entry<'a>, fields: Fields<'a>, token: Address| {
-        let stream = fields.kind().stream();
-        dealt[stream][usize::from(finest_of(&token) >> (MOST_BITS - bits[stream]))].push(entry);
+    let mut deal = |resolved: &Resolved<'a>| {
+        let stream = resolved.fields.kind().stream();
+        dealt[stream][usize::from(finest_of(resolved.token) >> (MOST_BITS - bits[stream]))].push(resolved.entry());
         Ok(())
     };
     let mut rest = prefetching(loose);
-    each_with_token(contracts, || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose(), &mut deal)?;
+    each_resolved(contracts, || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose(), &mut deal)?;
     for (busy, lane) in (0..STREAMS).flat_map(lanes) {
         let mut list = busy.list(lane)?;
         match lane.bits == bits[lane.stream] {
             true => copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(list),
-            false => each_with_token(contracts, || list.next(), &mut deal)?,
+            false => each_resolved(contracts, || list.next(), &mut deal)?,
         }
     }
 

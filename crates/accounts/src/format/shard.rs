@@ -156,7 +156,7 @@ impl Pages {
         key: Key,
         loose: &mut Vec<Entry<'a>>,
         stored: &[Busy<'a>],
-        contracts: &Contracts,
+        contracts: &'a Contracts,
     ) -> Result<(), Malformed> {
         let (mut len, mut block, mut is_in_order) = (0usize, self.span.start, true);
         for entry in &*loose {
@@ -213,7 +213,7 @@ impl Pages {
         key: Key,
         loose: &[Entry<'a>],
         stored: &[Busy<'a>],
-        contracts: &Contracts,
+        contracts: &'a Contracts,
     ) -> Result<(), Malformed> {
         self.start_page(key, true);
         self.out.extend(&[BUSY]);

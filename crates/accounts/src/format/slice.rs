@@ -52,7 +52,7 @@ impl Slice {
             let Leg { position, token, item, amount, .. } = leg;
             assert!(position.block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
             let (token, id) = (Token::Unlisted(*token), item.as_ref().unwrap_or(&U256::ZERO));
-            let len = Body { kind: Kind::of(leg), position: *position, token, id, amount }.put(&mut window);
+            let len = Body { kind: Kind::of(leg), position: *position, token, id, amount }.measure().put(&mut window);
             list.put(|out| Entry::new(position.block, len, &window).put(before, out));
             before = position.block;
         }
@@ -114,13 +114,16 @@ fn visit_list(
         }
         Ok(None)
     };
-    entry::each_with_token(contracts, next, |entry, fields, token| {
-        if filter.has(&token) {
-            fields.expand(entry.block(), token, |leg| {
-                if tokens.has_items || leg.item.is_none() {
-                    visitor.leg(leg);
-                }
-            });
+    entry::each_resolved(contracts, next, |resolved| {
+        if filter.has(resolved.token) {
+            resolved.each_leg(
+                #[inline(always)]
+                |leg| {
+                    if tokens.has_items || leg.item.is_none() {
+                        visitor.leg(leg);
+                    }
+                },
+            );
         }
         Ok(())
     })

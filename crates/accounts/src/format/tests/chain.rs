@@ -78,7 +78,7 @@ impl Chain {
         let mut chain =
             Self { accounts, tokens, contracts: dictionary(listed.len()), segments: Vec::new(), span: Span::default() };
         let (segments, in_block, mut block) = (1 + dice.below(6), dice.pick(&[1, 5, 300, 20_000]), start);
-        let largest_index = dice.pick(&[1, 1, 1, 300, 200_000]);
+        let largest_index = dice.pick(&[1, 1, 30, 300, 3000, 200_000]);
         let steps = [1, 1, 2, 9, 300, 1, 1, 1, dice.pick(&[1, 70_000, 1 << 23, 1 << 25])];
         for _ in 0..segments {
             let (first, mut pages) = (block, Vec::new());
