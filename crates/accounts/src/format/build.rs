@@ -3,7 +3,7 @@
 use super::collect::{PARTITION_BITS, read_record};
 use super::entry::{Entry, WINDOW};
 use super::key::Key;
-use super::shard::{self, Pages, Place};
+use super::shard::{Pages, Place};
 use super::{Batch, Built, Malformed, check, require, shape_for};
 use crate::Fingerprint;
 use bytes::Bytes;
@@ -31,7 +31,7 @@ pub fn build(
     let shape = shape_for(bytes / 2, shard_bits);
     let first_block = batches.first().map_or(0, |batch| batch.span.start);
     let mut facts = Vec::from_iter(batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.facts)));
-    shard::sort_facts(&mut facts);
+    facts.par_sort_unstable();
 
     // Each tile frees its records, so the run takes hardly more memory than its batches did.
     let group_bits = ((bytes / TILE_BYTES).max(1).ilog2() as u8).max(shape.shard_bits).min(PARTITION_BITS);
@@ -55,15 +55,18 @@ pub fn build(
 
     let shards = tiles.into_par_iter().chunks(1 << (tile_bits - shape.shard_bits)).enumerate().map(|(nth, tiles)| {
         let place = Place { bits: shape.shard_bits, nth: nth as u32 };
-        let shard = Pages::join(tiles).finish(place, place.own_facts(&facts));
-        Ok((check::read_back(&shard, contracts)?, shard))
+        let facts = place.own_facts(&facts);
+        let shard = Pages::join(tiles).finish(place, facts);
+        Ok((check::read_back(&shard, facts, contracts)?, facts.len(), shard))
     });
     let mut built = Built { files: Vec::new(), read_back: Fingerprint::default() };
-    for (read_back, shard) in shards.collect::<Result<Vec<_>, _>>()? {
+    let mut facts_left = facts.len();
+    for (read_back, facts, shard) in shards.collect::<Result<Vec<_>, _>>()? {
         built.read_back += read_back;
         built.files.push(shard);
+        facts_left -= facts;
     }
-    Ok((shape, built))
+    require(facts_left == 0).map(|()| (shape, built))
 }
 
 #[derive(Default)]

@@ -7,6 +7,7 @@ use super::lanes::{Busy, Lane};
 use super::shard::{self, Account, Accounts, Footer, PIECE_PAGES, POINTER_BYTES, Pointer};
 use super::sums::{self, ITEMS, LEVELS, TOKENS};
 use super::{Malformed, fingerprint, require};
+use crate::emitters::Fact;
 use crate::{Amount, Fingerprint, Leg, Total};
 use bytes::Bytes;
 use corvid::Address;
@@ -25,9 +26,11 @@ pub fn each_stored_leg(
     shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut room, &mut take))
 }
 
-/// The same, for the legs' fingerprint.
-pub fn read_back(shard: &Bytes, contracts: &Contracts) -> Result<Fingerprint, Malformed> {
+/// The same, for the legs' fingerprint. The shard must have just the earliest of `facts`, which are in order.
+pub fn read_back(shard: &Bytes, facts: &[Fact], contracts: &Contracts) -> Result<Fingerprint, Malformed> {
     let shard = Shard::new(shard, contracts)?;
+    let earliest = facts.chunk_by(|a, b| a.emitter() == b.emitter() && a.sign() == b.sign());
+    require(earliest.filter_map(|same| same.iter().min_by_key(|it| it.block())).eq(&shard.facts))?;
     let pages =
         (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map_init(Room::default, |room, next| {
             let mut sum = Fingerprint::default();
@@ -51,6 +54,7 @@ type Room<'a> = (Vec<Address>, Vec<(Resolved<'a>, usize)>);
 struct Shard<'a> {
     bytes: &'a [u8],
     footer: Footer,
+    facts: Vec<Fact>,
     pointers: Vec<Pointer>,
     contracts: &'a Contracts,
 }
@@ -69,7 +73,7 @@ impl<'a> Shard<'a> {
         require(root.eq(pages.iter().step_by(PIECE_PAGES).map(|it| it.key)))?;
         require(pointers.is_sorted_by(|a, b| a.start < b.start))?;
         require(pointers[0].start == 0 && end.start == footer.page_bytes)?;
-        Ok(Self { bytes, footer, pointers, contracts })
+        Ok(Self { bytes, footer, facts, pointers, contracts })
     }
 
     #[inline(always)]

@@ -84,10 +84,12 @@ impl Collector {
         others.for_each(|(event, &id)| balances.add_irregular(transfers, event, id));
         each_leg(transfers, undecoded.family, |account, leg| {
             let (token, zero) = (Token::Unlisted(leg.token), &U256::ZERO);
-            undecoded
-                .add_seldom(account, &Body { kind: Kind::UNDECODED, position: leg.position, token, id: zero, amount: zero });
+            undecoded.add_seldom(
+                account,
+                &Body { kind: Kind::UNDECODED, position: leg.position, token, id: zero, amount: zero },
+            );
         });
-        self.families.iter_mut().for_each(|family| family.measure(transfers, [row_ids, other_ids]));
+        self.families.iter_mut().for_each(|family| family.measure(transfers, [&row_ids, &other_ids]));
     }
 
     /// A batch of balances, and one of undecoded events. Only signed blocks may come with `seen`.

@@ -83,9 +83,9 @@ pub fn merge(parts: &[Bytes], shape: Shape, nth: u32, contracts: &Contracts) -> 
         stored.clear();
     }
     let mut facts = Vec::from_iter(parts.iter().flat_map(|part| part.facts.iter().copied()));
-    shard::sort_facts(&mut facts);
+    facts.sort();
     let files = pages.finish(place, &facts);
-    Ok(Built { read_back: check::read_back(&files, contracts)?, files })
+    Ok(Built { read_back: check::read_back(&files, &facts, contracts)?, files })
 }
 
 struct Input<'a> {

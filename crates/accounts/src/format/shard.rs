@@ -46,12 +46,6 @@ impl Place {
     }
 }
 
-/// Puts facts in order, and keeps each contract's earliest of each sign.
-pub fn sort_facts(facts: &mut Vec<Fact>) {
-    facts.sort_unstable();
-    facts.dedup_by_key(|fact| (fact.emitter(), fact.sign()));
-}
-
 pub fn put_facts(facts: &[Fact], out: &mut Vec<u8>) {
     facts.iter().for_each(|fact| out.extend(fact.0.to_le_bytes()));
 }
@@ -238,13 +232,16 @@ impl Pages {
         whole
     }
 
+    /// Of `facts`, which are in order, it keeps each contract's earliest of each sign.
     pub fn finish(self, place: Place, facts: &[Fact]) -> Bytes {
+        let mut facts = facts.to_vec();
+        facts.dedup_by_key(|fact| (fact.emitter(), fact.sign()));
         let (page_bytes, pages) = (self.out.len() as u64, self.pointers.len() as u64);
         let footer = Footer { place, span: self.span, page_bytes, pages, facts: facts.len() as u64 };
         let mut out = self.out.into_vec();
         out.reserve_exact(footer.root().end as usize + FOOTER_BYTES - out.len());
         out.extend([0; WINDOW]);
-        put_facts(facts, &mut out);
+        put_facts(&facts, &mut out);
         self.pointers.iter().for_each(|pointer| pointer.put(&mut out));
         Pointer { key: Key::default(), start: page_bytes, is_busy: false }.put(&mut out);
         self.pointers.iter().step_by(PIECE_PAGES).for_each(|pointer| out.extend(pointer.key.to_bytes()));

@@ -1,10 +1,11 @@
 //! Compares what runs give with `each_leg`.
 
+mod busy;
 mod chain;
 
 use super::*;
 use crate::ReadError;
-use crate::emitters::Fact;
+use crate::emitters::{Emitter, Fact, Sign};
 use crate::{Amount, Detail, Family, Leg, Role, TokenRange, Total, Visitor, Want, each_leg};
 use bytes::Bytes;
 use chain::{Chain, Dice};
@@ -321,4 +322,26 @@ fn a_fingerprint_depends_on_every_bit_of_a_leg() {
     let mut sums = Vec::from_iter(accounts.flat_map(|it| legs.iter().map(|leg| fingerprint(it, leg).sum)));
     sums.sort_unstable();
     assert!(sums.array_windows().all(|[a, b]| a != b));
+}
+
+#[test]
+fn stored_bytes_and_fingerprints_never_change() {
+    let chain = Chain::new(&mut Dice(7), 30_000);
+    let run = Run::build(&chain, &Vec::from_iter(0..chain.segments.len()), Family::Balances, 0);
+    let mut sum = Fingerprint::default();
+    each_stored_leg(&run.shelf.0[0], &chain.contracts, |account, leg| sum += fingerprint(account, leg)).unwrap();
+    assert_eq!(
+        (sum, run.listed[0].bytes, xxhash_rust::xxh3::xxh3_64(&run.shelf.0[0])),
+        (Fingerprint { count: 66_497, sum: 962_356_137_012_501_097 }, 1_853_128, 6_945_258_306_321_578_382)
+    );
+}
+
+#[test]
+fn a_shard_that_lacks_a_fact_or_has_it_too_late_is_refused() {
+    let fact = |block| Fact::new(Emitter::new(&Address::ZERO), Sign::Token, block);
+    let read_back = |stored: &[Fact]| {
+        let shard = shard::Pages::new(0, 0).finish(shard::Place { bits: 0, nth: 0 }, stored);
+        check::read_back(&shard, &[fact(3), fact(5)], &Contracts::default()).is_ok()
+    };
+    assert_eq!([&[fact(3), fact(5)][..], &[fact(5)], &[]].map(read_back), [true, false, false]);
 }
