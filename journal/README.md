@@ -82,6 +82,7 @@ found it, its cause, the fix and the wrong guesses.
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
+- [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions

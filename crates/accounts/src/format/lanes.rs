@@ -148,10 +148,14 @@ pub fn write<'a>(
             .flat_map(|it| it.table.lanes.iter().map(move |lane| (it, lane)))
             .filter(move |it| it.1.stream == stream)
     };
-    let mut bytes = [0; STREAMS];
-    for entry in prefetching(loose) {
-        bytes[entry.fields()?.kind().stream()] += entry.len() as u64;
-    }
+    let place = |it: &Resolved<'_>| (it.fields.kind().stream() as u8, finest_of(it.token));
+    let (mut bytes, mut places, mut rest) = ([0; STREAMS], Vec::with_capacity(loose.len()), prefetching(loose));
+    let next = || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose();
+    each_resolved(contracts, next, |resolved| {
+        bytes[resolved.fields.kind().stream()] += resolved.entry().len() as u64;
+        places.push(place(resolved));
+        Ok(())
+    })?;
     let bits: [u8; STREAMS] = std::array::from_fn(|stream| {
         let bytes = bytes[stream] + lanes(stream).map(|(_, lane)| lane.list.end - lane.list.start).sum::<u64>();
         let bits = ((bytes / LANE_BYTES).max(1).ilog2() as u8).min(MOST_BITS);
@@ -161,18 +165,16 @@ pub fn write<'a>(
     // Only small lanes are cut further. A large one is copied as it is read.
     let mut dealt = bits.map(|bits| vec![Vec::new(); 1 << bits]);
     let mut copied = bits.map(|bits| vec![Vec::new(); 1 << bits]);
-    let mut deal = |resolved: &Resolved<'a>| {
-        let stream = resolved.fields.kind().stream();
-        dealt[stream][usize::from(finest_of(resolved.token) >> (MOST_BITS - bits[stream]))].push(resolved.entry());
+    let mut deal = |entry, (stream, finest): (u8, u8)| {
+        dealt[usize::from(stream)][usize::from(finest >> (MOST_BITS - bits[usize::from(stream)]))].push(entry);
         Ok(())
     };
-    let mut rest = prefetching(loose);
-    each_resolved(contracts, || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose(), &mut deal)?;
+    loose.iter().zip(places).try_for_each(|(&entry, place)| deal(entry, place))?;
     for (busy, lane) in (0..STREAMS).flat_map(lanes) {
         let mut list = busy.list(lane)?;
         match lane.bits == bits[lane.stream] {
             true => copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(list),
-            false => each_resolved(contracts, || list.next(), &mut deal)?,
+            false => each_resolved(contracts, || list.next(), |it| deal(it.entry(), place(it)))?,
         }
     }
 

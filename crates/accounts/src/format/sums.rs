@@ -5,9 +5,9 @@ use super::kind::{ITEM, Kind, NAMED, TOKEN};
 use super::{Malformed, require, take, take_array};
 use crate::{Amount, Role, Total};
 use corvid::{U256, varint};
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, map};
 use ledger::Contracts;
-use std::collections::hash_map;
 
 /// The totals of each role for the legs without an item, and the net amounts of items.
 /// The second are saved only beside the first.
@@ -35,11 +35,11 @@ struct Sum {
     count: i64,
 }
 
-/// The running sums of the lane that is being written.
+/// The running sums of the lane that is being written. Their order depends only on its entries, and so do the bytes.
 #[derive(Default)]
 pub struct Sums {
-    tokens: HashMap<(Token, Kind), Sum>,
-    items: HashMap<(Token, Kind, U256), Sum>,
+    tokens: IndexMap<(Token, Kind), Sum, RandomState>,
+    items: IndexMap<(Token, Kind, U256), Sum, RandomState>,
     /// For each level that is still kept, the entries that it was last saved with.
     saved_at: [Option<u64>; LEVELS],
 }
@@ -77,12 +77,12 @@ impl Sums {
     fn add_item(&mut self, token: Token, kind: Kind, id: U256, amount: Amount) {
         let (role, amount, count) = net(kind.role(), amount, 1);
         match self.items.entry((token, Kind::new(kind.form(), role, ITEM), id)) {
-            hash_map::Entry::Vacant(place) => _ = place.insert(Sum { amount, count }),
-            hash_map::Entry::Occupied(mut place) => {
+            map::Entry::Vacant(place) => _ = place.insert(Sum { amount, count }),
+            map::Entry::Occupied(mut place) => {
                 let sum = place.get_mut();
                 *sum = Sum { amount: sum.amount + amount, count: sum.count + count };
                 if sum.count == 0 && sum.amount.is_zero() {
-                    place.remove();
+                    place.swap_remove();
                 }
             }
         }
@@ -115,10 +115,9 @@ pub fn net(role: Role, amount: Amount, count: i64) -> (Role, Amount, i64) {
     if role == Role::Sent { (Role::Received, -amount, -count) } else { (role, amount, count) }
 }
 
-/// They are sorted, so that the same entries always give the same bytes. Gives the number of those.
+/// Gives their bytes.
 fn put_rows(rows: impl Iterator<Item = ((Token, Kind, U256), Sum)>, out: &mut Vec<u8>) -> u64 {
-    let (start, mut rows) = (out.len(), Vec::from_iter(rows));
-    rows.sort_unstable_by_key(|&(subject, _)| subject);
+    let start = out.len();
     for ((token, kind, id), Sum { amount, count }) in rows {
         let (mut spelt, (magnitude, len)) = ([0; 20], amount.magnitude());
         let spelling = token.spelling();

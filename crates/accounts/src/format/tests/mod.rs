@@ -325,6 +325,31 @@ fn a_fingerprint_depends_on_every_bit_of_a_leg() {
 }
 
 #[test]
+fn a_run_may_have_more_shards_than_a_batch_has_partitions() {
+    let dice = &mut Dice(3);
+    let chain = std::iter::repeat_with(|| Chain::new(dice, 3000)).find(|it| it.accounts.len() > 1000).unwrap();
+    let run =
+        Run::build(&chain, &Vec::from_iter(0..chain.segments.len()), Family::Balances, collect::PARTITION_BITS + 1);
+    run.check(&chain, Family::Balances, dice);
+}
+
+#[test]
+fn hints_of_another_dictionary_are_not_trusted() {
+    let dice = &mut Dice(4);
+    let mut chain = std::iter::repeat_with(|| Chain::new(dice, 3000)).find(|it| it.tokens.len() > 100).unwrap();
+    for page in chain.segments.iter_mut().flat_map(|it| &mut it.pages) {
+        let mut hint = |token| dice.pick(&[chain.contracts.id_of(token).unwrap_or(0), 1, Contracts::UNLISTED]);
+        page.contract_ids = page.contracts.iter().map(&mut hint).collect();
+        page.irregular_ids = page.irregular.iter().map(|it| hint(&it.contract)).collect();
+    }
+    Run::build(&chain, &Vec::from_iter(0..chain.segments.len()), Family::Balances, 0).check(
+        &chain,
+        Family::Balances,
+        dice,
+    );
+}
+
+#[test]
 fn stored_bytes_and_fingerprints_never_change() {
     let chain = Chain::new(&mut Dice(7), 30_000);
     let run = Run::build(&chain, &Vec::from_iter(0..chain.segments.len()), Family::Balances, 0);
@@ -332,7 +357,7 @@ fn stored_bytes_and_fingerprints_never_change() {
     each_stored_leg(&run.shelf.0[0], &chain.contracts, |account, leg| sum += fingerprint(account, leg)).unwrap();
     assert_eq!(
         (sum, run.listed[0].bytes, xxhash_rust::xxh3::xxh3_64(&run.shelf.0[0])),
-        (Fingerprint { count: 66_497, sum: 962_356_137_012_501_097 }, 1_853_128, 6_945_258_306_321_578_382)
+        (Fingerprint { count: 66_497, sum: 962_356_137_012_501_097 }, 1_853_128, 6_681_451_609_981_222_856)
     );
 }
 
