@@ -31,7 +31,7 @@ With 128 one-block segments of 512,000 events in all, in three rounds:
 | The first question for the emitters at a new provisional block | 7 to 14 ms |
 | Any later one | 1 to 50 µs |
 
-## One rule for long scans
+## One rule for waiting
 
 0.6.0 had four time-outs to guess whether the index was coming: no job for 1 s, no progress for 4 s, a patch stuck for 30 s, and 5 s in all. Now a question watches its own holes. If they did not
 shrink in 5 s, the scan begins. The price is that a stuck worker costs one refusal before the scan starts, and that a run which takes over 5 s can set off a scan that was not needed. A node runs two such at most.
@@ -44,6 +44,9 @@ read. So only that is kept, with all legs, whatever was wanted. It then also ser
 
 A model test with a tiny cache then found a livelock. Each attempt waited out its 5 s, began the scan with no time left, and found the result forgotten when it came back. So a node now notes
 the holes that were awaited in vain, and keeps long scans' results beside the cache.
+
+At first only long scans waited. In the first whole backfill, of 30M events on three nodes, background threads took 40 of 97 CPU-seconds, mostly in scans. When W was reached, 5,000 funds were asked about while the last runs were
+a second or two from being listed, and no one scan was long. So now any scan of over 32 pages waits, jobs' too, and one that runs overtake is given up.
 
 ## Facts
 

@@ -4,7 +4,7 @@ use super::first_blocks::FirstBlocks;
 use super::{Emitter, Fact, Sign};
 use crate::read::patience::{self, Waited};
 use crate::read::recent::Piece;
-use crate::read::scan::{self, Facts, Target};
+use crate::read::scan::{self, Facts, Length, Target};
 use crate::read::turns::Class;
 use crate::read::{Parts, holes, unavailable};
 use crate::{Family, ReadError, Reader};
@@ -214,20 +214,25 @@ impl Parts {
             if large.0.is_empty() {
                 return Ok(());
             }
-            let is_long = self.scanner.is_long::<Facts>(&view, &scan::targets(&view, &large.0));
+            let length = self.scanner.length::<Facts>(&view, &scan::targets(&view, &large.0));
+            let is_long = length == Length::Long;
             let turn = &known.scan_turns[usize::from(is_long)];
-            if is_long && turn.try_lock().is_ok() {
+            if length > Length::Short && turn.try_lock().is_ok() {
                 match patience.wait_for_runs(&self.remote, &view, &mut unreadable).await {
                     Waited::Came(newer) => {
                         view = newer;
                         continue;
                     }
-                    Waited::StillComing => return Err(ReadError::NotReady(span)),
-                    Waited::NoneComing => {}
+                    Waited::StillComing if is_long => return Err(ReadError::NotReady(span)),
+                    Waited::StillComing | Waited::NoneComing => {}
                 }
             }
+            if !is_long {
+                let _turn = turn.lock().await;
+                return self.learn_by_scan(&view, family, known, &known.unread(&large), Class::Large).await;
+            }
             let turn = patience.within(turn.clone().lock_owned()).await?;
-            let (this, known, class) = (self.clone(), known.clone(), Class::of_scan(is_long));
+            let (this, known, class) = (self.clone(), known.clone(), Class::Background);
             let scan =
                 async move { (this.learn_by_scan(&view, family, &known, &known.unread(&large), class).await, turn).0 };
             return patience.outliving(scan).await;

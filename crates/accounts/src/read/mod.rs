@@ -23,7 +23,7 @@ use locator::{Locator, Spans, overlap};
 use patience::{Waited, Waits};
 use recent::Recent;
 use remembered::Memos;
-use scan::Scanner;
+use scan::{Length, Scanner};
 use serde::{Deserialize, Serialize};
 use small_files::SmallFiles;
 use std::sync::Arc;
@@ -203,7 +203,7 @@ impl Reader {
         self.0.read(view.clone(), family, accounts, want, Class::LookUp).boxed().await
     }
 
-    /// The same at a low priority, for a job. It is never [`ReadError::NotReady`].
+    /// The same at a low priority, for a job. It may wait for runs too, but is never [`ReadError::NotReady`].
     pub async fn read_in_background(
         &self,
         view: &View,
@@ -233,20 +233,20 @@ impl Parts {
         loop {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
             let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;
-            if scan.as_ref().is_some_and(|scan| scan.may_wait()) {
+            if let Some(scan) = scan.as_ref().filter(|scan| scan.may_wait()) {
                 match patience.wait_for_runs(&self.remote, &view, &mut unreadable).await {
                     Waited::Came(newer) => {
                         view = newer;
                         continue;
                     }
-                    Waited::StillComing => return Err(ReadError::NotReady(span)),
-                    Waited::NoneComing => {}
+                    Waited::StillComing if scan.length == Length::Long => return Err(ReadError::NotReady(span)),
+                    Waited::StillComing | Waited::NoneComing => {}
                 }
             }
             let scanned = async {
                 match scan {
                     Some(scan) => self.finish_scan(scan, span, &patience).boxed().await,
-                    None => Ok(Vec::new()),
+                    None => Ok(Some(Vec::new())),
                 }
             };
             let (from_runs, from_recent, scanned) = futures::join!(
@@ -254,8 +254,8 @@ impl Parts {
                 self.read_recent(&view, family, &accounts, (&small, span), class),
                 scanned
             );
-            match from_runs {
-                Ok(mut slices) => {
+            match (from_runs, scanned.transpose()) {
+                (Ok(mut slices), Some(scanned)) => {
                     slices.extend(from_recent?.into_iter().chain(scanned?));
                     slices.iter_mut().for_each(|(nth, _)| *nth = accounts.places[*nth as usize]);
                     if let Detail::Legs { .. } = want.detail {
@@ -263,7 +263,7 @@ impl Parts {
                     }
                     return Ok(Found { slices, want, contracts: view.contracts.clone() });
                 }
-                Err(failed) => unreadable.extend(failed),
+                (from_runs, _) => unreadable.extend(from_runs.err().into_iter().flatten()),
             }
             patience::move_on(&self.remote, &mut view, span);
         }

@@ -1,7 +1,7 @@
-//! The one rule for a question that would take a long scan.
+//! The one rule for a read that would take more than a short scan.
 //!
-//! It waits for runs while they may be coming, and is refused after a few seconds. None is coming if nobody builds the
-//! family, or if none came in all that time. Then the scan begins, outlives the question, and is remembered.
+//! It waits for runs while they may be coming, for a few seconds. None is coming if nobody builds the family, or if none
+//! came in all that time. A long scan begins only then, outlives its question, and is remembered. Others begin in any case.
 
 use super::{ReadError, holes, unavailable};
 use crate::Family;
@@ -104,6 +104,16 @@ impl Patience<'_> {
         work: impl Future<Output = Result<T, ReadError>> + Send + 'static,
     ) -> Result<T, ReadError> {
         self.within(tokio::spawn(work)).await?.map_err(unavailable)?
+    }
+}
+
+/// Ends once [`move_on`] would give a view whose runs have all of `blocks`. It never does for those of an unreadable run.
+pub async fn until_covered(remote: &Remote, mut view: View, family: Family, span: Span, blocks: Spans) {
+    let is_covered = |view: &State| blocks.0.iter().all(|&it| view.accounts.of(family).uncovered(it).next().is_none());
+    let is_hole = blocks.0.iter().all(|&it| view.accounts.of(family).is_uncovered(it));
+    while !(is_hole && is_covered(&view)) {
+        sleep(POLL_INTERVAL).await;
+        move_on(remote, &mut view, span);
     }
 }
 

@@ -3,8 +3,8 @@
 //! A scan takes all legs, whatever is wanted. So it serves the other parts of its question, and the same question at a
 //! later W, which then scans only the new blocks.
 
-use super::patience::Patience;
-use super::scan::{self, Legs};
+use super::patience::{Patience, until_covered};
+use super::scan::{self, Legs, Length};
 use super::turns::Class;
 use super::{Accounts, Parts, ReadError, Slices, legs};
 use crate::Family;
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use ledger::{IndexGeneration, View};
 use locator::Spans;
 use parking_lot::Mutex;
+use std::future::ready;
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, convert::Infallible, sync::Arc};
 use store::Cache;
@@ -159,13 +160,13 @@ pub struct Plan {
     /// The blocks of `rest` that may have a leg.
     located: Spans,
     class: Class,
-    is_long: bool,
+    pub length: Length,
 }
 
 impl Plan {
     /// Whether the read had better wait for runs.
     pub fn may_wait(&self) -> bool {
-        self.is_long && self.memo.turns[1].try_lock().is_ok()
+        self.length > Length::Short && (self.length < Length::Long || self.memo.turns[1].try_lock().is_ok())
     }
 }
 
@@ -192,42 +193,64 @@ impl Parts {
             None => Spans::default(),
         };
         let targets = scan::targets(view, &located.0);
-        let is_long = class != Class::Background && self.scanner.is_long::<Legs>(view, &targets);
+        let most = if class == Class::Background { Length::Medium } else { Length::Long };
+        let length = self.scanner.length::<Legs>(view, &targets).min(most);
+        let is_long = length == Length::Long;
         let pages: u64 = targets.iter().map(|target| target.pages).sum();
         let is_look_up = pages <= LOOK_UP_PAGES && accounts.addresses.len() <= LOOK_UP_ACCOUNTS && !is_long;
         let class = class.max(if is_look_up { Class::LookUp } else { Class::of_scan(is_long) });
         let (view, accounts) = (view.clone(), accounts.clone());
-        Some(Plan { view, key, memo, accounts, recalled, rest, located, class, is_long })
+        Some(Plan { view, key, memo, accounts, recalled, rest, located, class, length })
     }
 
+    /// `None` if runs have covered the holes meanwhile.
     pub(super) async fn finish_scan(
         self: &Arc<Self>,
         plan: Plan,
         span: Span,
         patience: &Patience<'_>,
-    ) -> Result<Slices, ReadError> {
+    ) -> Result<Option<Slices>, ReadError> {
         let turn = plan.memo.turns[usize::from(plan.class == Class::Background)].clone().lock_owned();
         let found = if plan.located.0.is_empty() {
-            plan.recalled
-        } else if plan.is_long {
-            let turns =
-                patience.within(async { (turn.await, self.memos.long_scans.clone().acquire_owned().await) }).await?;
+            Some(plan.recalled)
+        } else if plan.length == Length::Long {
+            let turns = async { (turn.await, self.memos.long_scans.clone().acquire_owned().await) };
+            let turns = patience.within(turns).await?;
             let (this, key, memo) = (self.clone(), plan.key, plan.memo.clone());
             self.memos.keep_claimable(key, &memo);
             let scan = async move {
-                let found = this.scan_rest(plan).await;
+                let found = this.scan_unless_covered(plan, span, ready(turns)).await;
                 this.memos.keep_claimable(key, &memo);
-                drop(turns);
                 found
             };
             patience.outliving(scan).await?
         } else {
-            let _turn = turn.await;
-            self.scan_rest(plan).await?
+            self.scan_unless_covered(plan, span, turn).await?
         };
+        let Some(found) = found else { return Ok(None) };
         let is_few = found.iter().map(|(scanned, _)| scanned.bytes).sum::<usize>() < 64 << 10;
         let cut = move || found.iter().map(|(scanned, usable)| scanned.slices_of(usable, span)).flatten_ok().collect();
-        if is_few { cut() } else { store::blocking(cut).await }
+        let slices: Result<Slices, ReadError> = if is_few { cut() } else { store::blocking(cut).await };
+        slices.map(Some)
+    }
+
+    /// It may queue here and on the holders for longer than the runs take.
+    async fn scan_unless_covered<T>(
+        self: &Arc<Self>,
+        plan: Plan,
+        span: Span,
+        turn: impl Future<Output = T>,
+    ) -> Result<Option<Vec<(Arc<Scanned>, Spans)>>, ReadError> {
+        let covered = until_covered(&self.remote, plan.view.clone(), plan.key.0, span, plan.rest.clone());
+        let scan = async {
+            let _turn = turn.await;
+            self.scan_rest(plan).await
+        };
+        tokio::select! {
+            biased;
+            found = scan => found.map(Some),
+            () = covered => Ok(None),
+        }
     }
 
     /// Gives scans that have all of the plan's holes, with the blocks to take from each.

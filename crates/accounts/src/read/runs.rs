@@ -22,9 +22,6 @@ const GROUP_ACCOUNTS: usize = 4096;
 /// Seeking so many accounts counts as reading a page of events, by which the size of a call is bounded.
 const SEEKS_PER_PAGE: usize = 16;
 
-/// Among more runs than this, as during backfill, the small ones are too many and too short-lived to be kept whole.
-const MOST_RUNS_KEPT: usize = 64;
-
 /// Accounts that share a shard in all runs of one shape. They are neighbours in it, so groups read different parts.
 struct Group {
     shard: u32,
@@ -137,7 +134,7 @@ impl Parts {
     ) -> Result<Slices, Vec<RunId>> {
         let (mut groups, mut seeks, mut by_shape) = (Vec::new(), Vec::new(), BTreeMap::new());
         let runs = view.accounts.of(family).by_id.iter();
-        let may_keep = runs.len() <= MOST_RUNS_KEPT;
+        let mut room = self.small_files.0.room();
         for (&id, run) in runs.filter(|(id, run)| !run.cover_in(want.span).is_empty() && !unreadable.contains(id)) {
             let own = by_shape.entry(run.shape.shard_bits).or_insert_with(|| {
                 let first = groups.len();
@@ -147,7 +144,9 @@ impl Parts {
             for group in own.clone() {
                 let file = run.shards.get(groups[group].shard as usize).and_then(|&file| view.files.get(file));
                 let file = file.ok_or_else(|| vec![id])?;
-                let is_kept = may_keep && run.shards.len() == 1 && self.small_files.0.takes(file);
+                let is_far = run.shards.len() == 1 && file.copy_on(self.remote.here()).is_none();
+                let is_kept = is_far && self.small_files.0.takes(file) && file.bytes <= room;
+                room -= if is_kept { file.bytes } else { 0 };
                 seeks.push(Seek { run: id, file, group, is_kept });
             }
         }

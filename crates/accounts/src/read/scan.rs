@@ -21,6 +21,9 @@ const PAGE_EVENTS: u64 = 4096;
 /// A target of no more pages was probably located, and is no stretch of a scan.
 const FEW_PAGES: u64 = 8;
 
+/// When a backfill ends, thousands of questions meet its last holes. So only a scan of so few pages does not wait for runs.
+const SHORT_PAGES: u64 = 32;
+
 /// How long a holder waits to learn of a new segment. The caller would otherwise fetch it whole.
 const CATCH_UP: Duration = Duration::from_secs(3);
 
@@ -192,12 +195,25 @@ impl Scanner {
     }
 
     /// Provisional blocks do not count, since no run will cover them and nothing is remembered of them.
-    pub fn is_long<S: Subject>(&self, view: &State, targets: &[Target]) -> bool {
-        let stores = view.nodes.iter().filter(|node| node.info.roles.store).count().max(1);
-        targets.iter().filter(|it| it.span.start < view.log.frontier).map(|target| target.pages).sum::<u64>()
-            * S::PAGE_COST
-            > self.long_pages * stores as u64
+    pub fn length<S: Subject>(&self, view: &State, targets: &[Target]) -> Length {
+        let stores = view.nodes.iter().filter(|node| node.info.roles.store).count().max(1) as u64;
+        let settled = targets.iter().filter(|target| target.span.start < view.log.frontier);
+        match settled.map(|target| target.pages).sum::<u64>() * S::PAGE_COST {
+            pages if pages > self.long_pages * stores => Length::Long,
+            pages if pages > SHORT_PAGES => Length::Medium,
+            _ => Length::Short,
+        }
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Length {
+    /// It is made at once.
+    Short,
+    /// It is made only if no runs come in time.
+    Medium,
+    /// Its question may be told to ask again.
+    Long,
 }
 
 pub struct Scanning<'a, S> {

@@ -24,6 +24,11 @@ impl SmallFiles {
         Self { store, cache, largest_bytes: LARGEST_BYTES.min(cache_bytes / LEAST_KEPT) }
     }
 
+    /// The most that one read may take from here, so that both families' files are still there for the next.
+    pub fn room(&self) -> u64 {
+        self.cache.capacity() / 4
+    }
+
     pub fn takes(&self, file: &File) -> bool {
         file.bytes <= self.largest_bytes
     }

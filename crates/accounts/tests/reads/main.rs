@@ -21,7 +21,8 @@ const MOMENT: Duration = Duration::from_millis(200);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_leg_comes_once_as_runs_fill_the_holes() {
-    let (world, seen) = (World::new(12, ReadConfig::default()).await, SeenEmitters::default());
+    let (world, seen) =
+        (World::new(12, ReadConfig { patience: MOMENT, ..ReadConfig::default() }).await, SeenEmitters::default());
     let covers = [
         vec![windows(2, 3), windows(7, 9)],
         vec![Span::new(10, 50), Span::new(300, 400)],
@@ -197,7 +198,7 @@ async fn a_run_that_fails_for_a_moment_is_tried_again_in_place_of_a_long_scan() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nothing_waits_for_runs_that_nobody_builds_and_no_job_waits_at_all() {
+async fn nothing_waits_for_runs_that_nobody_builds() {
     let world = World::new(4, impatient(FOR_EVER)).await;
     world.add_abi().await;
     let (view, span) = (world.view(), windows(0, 4));
@@ -205,7 +206,6 @@ async fn nothing_waits_for_runs_that_nobody_builds_and_no_job_waits_at_all() {
     let reader = &world.forgetful;
     let reads = async {
         reader.read(&view, Family::Undecoded(FIRST), &accounts, all_legs(span)).await.unwrap();
-        reader.read_in_background(&view, Family::Balances, &accounts[..9], all_legs(span)).await.unwrap();
         world.stop_the_worker();
         world.check(&view, FIRST, span).await;
     };
@@ -243,6 +243,37 @@ async fn holes_that_one_question_waited_for_in_vain_hold_up_no_other() {
     let accounts = world.accounts(&view, family).await;
     let ask = async |nth: usize| world.forgetful.read(&view, family, &accounts[nth..=nth], all_legs(span)).await.err();
     assert_eq!([ask(0).await, ask(1).await], [Some(ReadError::NotReady(span)), None]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_and_a_scan_that_is_not_long_are_never_refused() {
+    let medium = ReadConfig { patience: MOMENT, ..ReadConfig::default() };
+    for (config, is_job) in [(impatient(MOMENT), true), (medium, false)] {
+        let world = World::new(40, config).await;
+        let (view, family, span, reader) = (world.view(), Family::Balances, windows(0, 40), &world.forgetful);
+        let (accounts, start) = (world.accounts(&view, family).await, std::time::Instant::now());
+        let found = match is_job {
+            true => reader.read_in_background(&view, family, &accounts[..1], all_legs(span)).await,
+            false => reader.read(&view, family, &accounts[..1], all_legs(span)).await,
+        };
+        assert!(start.elapsed() >= MOMENT, "it waits for runs first");
+        assert!(legs_of(&found.unwrap()) == world.expected(&view, family, &accounts[..1], span).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_that_runs_overtake_is_given_up() {
+    let world = World::new(4, ReadConfig::default()).await;
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 4));
+    let accounts = world.accounts(&view, family).await;
+    world.store.stuck.lock().extend(view.log.segments.values().map(|segment| segment.events));
+    let build = async {
+        tokio::time::sleep(MOMENT).await;
+        world.index(&[span], 0, None).await
+    };
+    let read = world.forgetful.read(&view, family, &accounts[..3], all_legs(span));
+    let (found, _) = tokio::join!(tokio::time::timeout(Duration::from_secs(15), read), build);
+    assert!(legs_of(&found.unwrap().unwrap()) == world.expected(&view, family, &accounts[..3], span).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,6 +26,8 @@ pub struct TestStore {
     pub read: Mutex<BTreeSet<FileId>>,
     /// These read as other bytes of the same length.
     pub damaged: Mutex<BTreeSet<FileId>>,
+    /// Reads of these never end.
+    pub stuck: Mutex<BTreeSet<FileId>>,
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
 }
@@ -38,6 +40,9 @@ impl Store for TestStore {
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.read.lock().insert(file.id);
+        if self.stuck.lock().contains(&file.id) {
+            std::future::pending::<()>().await;
+        }
         drop(self.gate.read().await);
         let bytes = self.files.read(file, range).await?;
         Ok(if self.damaged.lock().contains(&file.id) { vec![0xff; bytes.len()].into() } else { bytes })
@@ -94,12 +99,13 @@ impl World {
         Self::with_events(12_000, history, config).await
     }
 
-    /// The chain has so many events in its first 16 windows.
+    /// The chain has about so many events in 16 windows.
     pub async fn with_events(events: u64, history: u64, config: ReadConfig) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let profile = format!(
-            "seed = 7\nhistory_blocks = 1024\nhistory_events = {events}\ntip_events = [5, 30]\nfunds = 1\n\
-                       largest_fund = 5\naccounts = 3000\ncontracts = 400"
+            "seed = 7\nhistory_blocks = 4096\nhistory_events = {}\ntip_events = [5, 30]\nfunds = 1\n\
+                       largest_fund = 5\naccounts = 3000\ncontracts = 400\ndensity = [[0, 1], [1, 1]]",
+            4 * events
         );
         std::fs::write(dir.path().join("profile.toml"), profile).unwrap();
         let sim = Simulator::open(Profile::load(dir.path().join("profile.toml")).unwrap(), dir.path()).unwrap();
@@ -114,8 +120,9 @@ impl World {
         }
         let ledger = ledgers[0].clone();
         ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
-        let (files, (read, damaged, gate)) = (MemoryStore::new(ledger.clone()), Default::default());
-        let (store, credentials) = (Arc::new(TestStore { files, read, damaged, gate }), net::testing::credentials());
+        let (files, (read, damaged, stuck, gate)) = (MemoryStore::new(ledger.clone()), Default::default());
+        let (store, credentials) =
+            (Arc::new(TestStore { files, read, damaged, stuck, gate }), net::testing::credentials());
         let (mut readers, mut _servers) = (Vec::new(), Vec::new());
         for (ledger, listener) in ledgers.into_iter().zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
