@@ -2,11 +2,13 @@
 //!
 //! A `leg` is what one event means to one address. Sealing collects legs, and `upkeep` has them sorted into runs, whose
 //! bytes are in `format`. A question gets them through `read`, which takes from the stored events whatever no run covers.
-//! The runs also list the `emitters`: what each contract's events have shown of it.
+//! The runs also list the `emitters`: what each contract's events have shown of it. The `audit` compares all that
+//! with the events.
 
 #![allow(unused)]
 
 mod amount;
+mod audit;
 pub mod emitters;
 pub mod format;
 mod leg;
@@ -15,6 +17,7 @@ pub mod token_range;
 mod upkeep;
 
 pub use amount::{Amount, NotAnAmount};
+pub use audit::{AuditError, Auditor, Depth};
 pub use ledger::accounts::{Family, Fingerprint};
 pub use leg::{Leg, Role, Total, each_leg};
 pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want};

@@ -38,6 +38,7 @@ pub fn upkeep_config(workers: usize) -> runs::Config {
         patience: Duration::from_secs(30),
         quiet: Duration::from_secs(1),
         merges: MERGES,
+        computes_in_place: false,
     }
 }
 
@@ -67,15 +68,22 @@ pub struct Batch {
 impl Upkeep {
     /// Starts on the current runtime. Only a node with the worker role runs one.
     pub fn start(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
+        let upkeep = Self::new(config, ledger, store);
+        let running = upkeep.clone();
+        tokio::spawn(net::supervisor::restarting("accounts", move || running.clone().run()));
+        upkeep
+    }
+
+    /// It does nothing until it is [run](Self::run).
+    pub fn new(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
         let (runs, files) =
             (runs::Upkeep::new(config, ledger.clone(), store.clone()), Files::new(store.clone(), CACHE_BYTES));
-        let upkeep = Arc::new(Self { runs, ledger, store, files });
-        let running = upkeep.clone();
-        tokio::spawn(net::supervisor::restarting("accounts", move || {
-            let upkeep = running.clone();
-            async move { upkeep.runs.run(&upkeep).await }
-        }));
-        upkeep
+        Arc::new(Self { runs, ledger, store, files })
+    }
+
+    /// It spawns nothing, and never ends.
+    pub async fn run(self: Arc<Self>) {
+        self.runs.run(&self).await
     }
 
     /// Takes the legs of a segment that has just been sealed or decoded, and whose last block has this hash.

@@ -20,7 +20,7 @@ pub use backup::genesis;
 pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
 pub use source::{Endpoint, HttpEndpoint, Resolver, SourceError, is_loopback};
-pub use upkeep::audit::{AuditFinding, AuditReport, audit};
+pub use upkeep::audit::{AuditFinding, AuditReport, Audited, audit};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -100,6 +100,7 @@ pub struct Parts {
     pub locator: Option<Arc<Locator>>,
     /// It is given the legs of what is sealed.
     pub accounts: Option<Arc<accounts::Upkeep>>,
+    pub audited: Option<Audited>,
     /// As in [`Config`].
     pub workers: usize,
     /// As in [`Config`].
@@ -124,6 +125,7 @@ impl Parts {
                 .map_or_else(Sizes::default, |range_blocks| Sizes { range_blocks, ..Sizes::default() }),
             locator: None,
             accounts: None,
+            audited: None,
             workers: config.workers,
             watch_checkpoints: config.watch_checkpoints,
         })
@@ -140,6 +142,7 @@ pub struct Ingest {
     sizes: Sizes,
     locator: Option<Arc<Locator>>,
     accounts: Option<Arc<accounts::Upkeep>>,
+    audited: Option<Audited>,
     workers: usize,
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
@@ -155,11 +158,17 @@ pub fn start(
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     locator: Arc<Locator>,
+    audited: Audited,
 ) -> io::Result<Arc<Ingest>> {
     let start_accounts =
         || accounts::Upkeep::start(accounts::upkeep_config(config.workers), ledger.clone(), store.clone());
     let accounts = (config.workers > 0).then(start_accounts);
-    let ingest = Ingest::new(Parts { locator: Some(locator), accounts, ..Parts::new(config, ledger, store)? });
+    let ingest = Ingest::new(Parts {
+        locator: Some(locator),
+        accounts,
+        audited: Some(audited),
+        ..Parts::new(config, ledger, store)?
+    });
     let running = ingest.clone();
     // Its tasks hand work to each other, so all start again if one stops.
     tokio::spawn(net::supervisor::restarting("ingest", move || {
@@ -174,8 +183,19 @@ pub fn start(
 
 impl Ingest {
     pub fn new(parts: Parts) -> Arc<Self> {
-        let Parts { ledger, store, endpoints, cpu, decoders, sizes, locator, accounts, workers, watch_checkpoints } =
-            parts;
+        let Parts {
+            ledger,
+            store,
+            endpoints,
+            cpu,
+            decoders,
+            sizes,
+            locator,
+            accounts,
+            audited,
+            workers,
+            watch_checkpoints,
+        } = parts;
         let source = Source::new(endpoints, ledger.clone());
         Arc::new(Self {
             ledger,
@@ -186,6 +206,7 @@ impl Ingest {
             sizes,
             locator,
             accounts,
+            audited,
             workers,
             watch_checkpoints,
             emitters: Default::default(),

@@ -16,7 +16,16 @@ impl Config {
     pub(crate) fn upkeep(&self) -> runs::Config {
         let Self { threads, run_entries, longest_wait, patience, quiet, growth, .. } = *self;
         let merges = MergePolicy { large_entries: run_entries, growth, urgent_runs: URGENT_RUNS };
-        runs::Config { threads, runs_at_once: threads, run_weight: run_entries, longest_wait, patience, quiet, merges }
+        runs::Config {
+            threads,
+            runs_at_once: threads,
+            run_weight: run_entries,
+            longest_wait,
+            patience,
+            quiet,
+            merges,
+            computes_in_place: false,
+        }
     }
 }
 

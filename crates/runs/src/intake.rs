@@ -143,12 +143,14 @@ impl<I: Index> Upkeep<I> {
             let news = async {
                 sleep(POLL).await;
                 tokio::select! {
+                    biased;
                     () = self.intake.news.notified() => {}
                     _ = self.ledger.view_after(seen), if is_holding => {}
                     () = sleep(LONGEST_REST / 4), if is_holding => {}
                 }
             };
             tokio::select! {
+                biased;
                 Some(()) = writes.next() => {}
                 () = news => {}
             }

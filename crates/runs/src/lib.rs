@@ -50,6 +50,8 @@ pub struct Config {
     /// How long backfill must have been over before runs are merged, so that the first answers go first.
     pub quiet: Duration,
     pub merges: MergePolicy,
+    /// Whether the runtime stands still while it computes. Only a simulation on virtual time wants that.
+    pub computes_in_place: bool,
 }
 
 /// What one index's runs hold, and how the ledger knows them.
@@ -175,6 +177,11 @@ impl<I: Index> Upkeep<I> {
 
     /// Runs `work` on the index's own threads, among which rayon also shares out whatever it spawns.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.config.computes_in_place {
+            let (sender, result) = std::sync::mpsc::channel();
+            self.threads.spawn(move || drop(sender.send(work())));
+            return result.recv().expect("the job has run");
+        }
         let (sender, result) = tokio::sync::oneshot::channel();
         self.threads.spawn(move || drop(sender.send(work())));
         result.await.expect("the job has run")

@@ -216,8 +216,6 @@ fn start(
         range_blocks: config.segment_blocks,
         ..Default::default()
     };
-    let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?;
-    ingest.serve_audits(routes);
 
     let spill_dir = config.data.join("spill");
     let mut engine_config = query::Config::new(spill_dir.clone());
@@ -231,10 +229,14 @@ fn start(
         ledger.clone(),
         store.clone(),
         locator.clone(),
-        accounts,
+        accounts.clone(),
         peers.clone(),
         routes,
     );
+    let audited =
+        ingest::Audited { accounts: accounts::Auditor::new(accounts, store.clone()), sums: holdings.sums().clone() };
+    let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone(), audited)?;
+    ingest.serve_audits(routes);
 
     if !roles.store && !roles.query {
         engine_config.threads = 1;

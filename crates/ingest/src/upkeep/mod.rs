@@ -57,6 +57,8 @@ enum Undone {
     #[error(transparent)]
     Mislocated(#[from] locator::AuditError),
     #[error(transparent)]
+    Misindexed(#[from] accounts::AuditError),
+    #[error(transparent)]
     Unpublished(#[from] Unpublished),
     #[error(transparent)]
     Ledger(#[from] LedgerError),

@@ -1,4 +1,5 @@
-//! Seeded simulation of the real ledger, failure detector, watcher, workers, tip owner and upkeep, on virtual time.
+//! Seeded simulation of the real ledger, failure detector, watcher, workers, tip owner, upkeep and index by account, on
+//! virtual time.
 //!
 //! `SIMULATION_SEEDS=5000` runs that many seeds, from `SIMULATION_FIRST` or 0. `SIMULATION_SEED=17` replays one and prints
 //! every command.
@@ -6,6 +7,7 @@
 mod chain;
 mod decoders;
 mod dice;
+mod index;
 mod invariants;
 mod lag;
 mod liars;
@@ -18,7 +20,7 @@ mod world;
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};
 use dice::Dice;
 use ingest::SourceError;
-use ledger::{Command, EventRun, FailureDetector, GapKind, State};
+use ledger::{EventRun, FailureDetector, GapKind, State};
 use node::Node;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -72,7 +74,7 @@ impl Cluster {
         let index = tip_owner.filter(|_| dice.percent(40)).unwrap_or_else(|| dice.index(self.nodes.len()));
         let node = self.nodes[index].clone();
         assert!(node.is_sound());
-        match dice.roll(0..12) {
+        match dice.roll(0..14) {
             0 => node.kill(),
             1..=3 => {
                 node.kill();
@@ -87,7 +89,8 @@ impl Cluster {
             7 | 8 => world.loss.store([0, 0, 10, 40][dice.index(4)], Ordering::Relaxed),
             9 => *world.detector.lock() = FailureDetector::new(world.started.elapsed()),
             10 => self.lose_file(&state),
-            _ => decoders::add_abi(world),
+            11 => decoders::add_abi(world),
+            _ => index::strike(world),
         }
     }
 
@@ -96,12 +99,8 @@ impl Cluster {
         let Some(segment) = state.log.segments.values().nth(self.dice.index(state.log.segments.len() + 1)) else {
             return;
         };
-        let id = segment.files().nth(self.dice.index(segment.files().count())).expect("it has so many");
-        for copy in &state.files.get(id).unwrap().copies {
-            let (node, incarnation) = (copy.node.clone(), state.nodes.get(&copy.node).unwrap().incarnation);
-            self.world.command(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
-        }
-        self.world.files.lock().remove(&id);
+        let files = Vec::from_iter(segment.files());
+        self.world.destroy(files[self.dice.index(files.len())]);
     }
 
     fn strike_source(&self) {
@@ -206,6 +205,7 @@ impl Cluster {
                 && log.segments.range(..settled).count() as u64 <= 3 * settled / 64
         };
         self.until("certified, restored and compacted everything", is_done).await;
+        self.until("indexed every settled block", index::is_whole).await;
         invariants::check_contents(&self.world);
         assert!(self.nodes.iter().all(|node| node.is_sound()));
         self.nodes.iter().for_each(|node| node.kill());

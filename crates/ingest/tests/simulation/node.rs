@@ -69,9 +69,11 @@ impl Node {
             paused: Mutex::default(),
             tasks: Mutex::default(),
         });
+        let accounts = accounts::Upkeep::new(crate::index::config(), node.clone(), node.clone());
         let ingest = Ingest::new(Parts {
             locator: None,
-            accounts: None,
+            accounts: Some(accounts.clone()),
+            audited: None,
             ledger: node.clone(),
             store: node.clone(),
             endpoints: replicas.iter().map(|replica| Arc::new(replica.clone()) as _).collect(),
@@ -81,7 +83,7 @@ impl Node {
             workers: 1,
             watch_checkpoints,
         });
-        let own = [node.clone().mirror().boxed(), node.clone().beat().boxed()];
+        let own = [node.clone().mirror().boxed(), node.clone().beat().boxed(), accounts.run().boxed()];
         ingest.tasks().into_iter().chain(own).for_each(|task| node.spawn(task));
         node
     }
@@ -222,7 +224,7 @@ impl Store for Node {
                 name: id,
             };
             let copies = nodes.iter().take(COPIES).map(receipt).collect();
-            let file = File { id, hash: store::file_hash(&bytes), bytes: bytes.len() as u64, copies, archived: None };
+            let file = File { id, hash: self.world.hash_of(&bytes), bytes: bytes.len() as u64, copies, archived: None };
             assert!(self.world.files.lock().insert(id, bytes).is_none(), "the name {id} is used twice");
             file
         };

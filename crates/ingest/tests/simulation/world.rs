@@ -2,8 +2,9 @@
 
 use crate::chain::{Canon, Replica};
 use crate::dice::Dice;
-use crate::invariants;
+use crate::{index, invariants};
 use bytes::Bytes;
+use corvid::B256;
 use ledger::{Command, FailureDetector, FileId, Genesis, HEARTBEAT_INTERVAL, Outcome, Refusal, Request, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ pub struct World {
     pub loss: AtomicU64,
     pub changed: Notify,
     state: Mutex<View>,
+    /// No other world in this process has the same.
+    number: u64,
     last_id: AtomicU64,
     trace: Mutex<DefaultHasher>,
 }
@@ -31,6 +34,7 @@ pub struct World {
 impl World {
     /// A founded ledger with a leader.
     pub fn start(dice: Dice, canon: Arc<Canon>) -> Arc<Self> {
+        static WORLDS: AtomicU64 = AtomicU64::new(0);
         let genesis = Genesis { chain: canon.chain, ..Genesis::default() };
         let world = Arc::new(Self {
             dice,
@@ -41,6 +45,7 @@ impl World {
             loss: AtomicU64::new(0),
             changed: Notify::new(),
             state: Mutex::default(),
+            number: WORLDS.fetch_add(1, Ordering::Relaxed),
             last_id: AtomicU64::new(0),
             trace: Mutex::default(),
         });
@@ -81,6 +86,11 @@ impl World {
         self.trace.lock().finish()
     }
 
+    /// The process keeps files' directories by their hashes. One that another world had read would save this one a read.
+    pub fn hash_of(&self, file: &Bytes) -> B256 {
+        store::file_hash(file) ^ B256::left_padding_from(&self.number.to_be_bytes())
+    }
+
     pub fn loses_message(&self) -> bool {
         self.dice.percent(self.loss.load(Ordering::Relaxed))
     }
@@ -97,6 +107,7 @@ impl World {
         let before = self.state();
         let mut after = (*before).clone();
         let summary = describe(&request.command);
+        let committer = if let Command::Commit { epoch, .. } = request.command { Some(epoch) } else { None };
         let result = after.apply(request);
         let line = format!("{:?} {summary} -> {result:?}", self.started.elapsed());
         if std::env::var_os("SIMULATION_SEED").is_some() {
@@ -106,9 +117,20 @@ impl World {
         invariants::check_step(&self.canon, &before, &after);
         let files = self.files.lock();
         assert!(after.files.all().values().all(|it| it.copies.is_empty() || files.contains_key(&it.id)));
+        index::check_step(&self.canon, &files, committer, (&before, &after));
         *self.state.lock() = Arc::new(after);
         self.changed.notify_waiters();
         result
+    }
+
+    /// Destroys every copy of one file.
+    pub fn destroy(&self, id: FileId) {
+        let state = self.state();
+        for copy in &state.files.get(id).unwrap().copies {
+            let (node, incarnation) = (copy.node.clone(), state.nodes.get(&copy.node).unwrap().incarnation);
+            self.command(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
+        }
+        self.files.lock().remove(&id);
     }
 
     /// Does what the leader does. Any copy that no commit can list any more is collected at once.

@@ -1,6 +1,7 @@
 //! Each way in which a source reports success and is wrong, and each faulty decoder, against the simulated chain.
 
 mod accounts;
+mod audit;
 mod contracts;
 mod decoders;
 mod disputes;
