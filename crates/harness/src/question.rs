@@ -135,6 +135,14 @@ impl Question {
         Self::Query { subject, at: Some(block), provisional: false }
     }
 
+    /// The wallet whose holdings, statement or movements it asks for.
+    pub fn wallet(&self) -> Option<&str> {
+        use Subject::{Movements, Statement, Wallet};
+        let Self::Query { subject, .. } = self else { return None };
+        let (Wallet { wallet } | Statement { wallet, .. } | Movements { wallet, .. }) = subject else { return None };
+        Some(wallet)
+    }
+
     pub async fn ask(&self, client: &Client) -> Outcome {
         self.outcome(self.send(client).await)
     }

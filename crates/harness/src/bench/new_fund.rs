@@ -1,7 +1,7 @@
 //! How soon a newly registered fund is answerable. It is a known fund under a new name, so the oracle can judge it.
 
 use crate::client::{Client, Roaming};
-use crate::oracle::Oracle;
+use crate::oracle::{Funds, Oracle};
 use crate::question::{Question, Subject};
 use crate::record::Recorder;
 use crate::wait::{require, within};
@@ -20,7 +20,7 @@ pub async fn run(clients: &[Client], oracle: &Oracle, funds_file: &Path, funds: 
     for fund in if funds.is_empty() { file.median_and_largest()? } else { funds.to_vec() } {
         let expected = oracle.answer(&Subject::Holdings { owner: fund.clone() }, block);
         let expected = expected.with_context(|| format!("the oracle does not know {fund}"))?;
-        let name = format!("{fund}-copy-{:08x}", rand::random::<u32>());
+        let name = Funds::name_of_copy(&fund, rand::random());
         let copy = file.copy(&fund, &name)?;
         within(super::BACKFILL_LIMIT, "the index to be idle", indexed).await?;
 
@@ -36,13 +36,13 @@ pub async fn run(clients: &[Client], oracle: &Oracle, funds_file: &Path, funds: 
             report(&format!("right holdings from {node}"));
         }
         within(super::BACKFILL_LIMIT, "the index to take the fund in", indexed).await?;
-        report("no rollup owed");
+        report("no sums owed");
     }
     Ok(())
 }
 
 /// A clean funds file, whose first column is `fund`.
-pub(super) struct FundsFile {
+pub(crate) struct FundsFile {
     header: StringRecord,
     rows: BTreeMap<String, Vec<StringRecord>>,
 }
@@ -59,7 +59,7 @@ impl FundsFile {
         Ok(Self { header, rows })
     }
 
-    fn median_and_largest(&self) -> Result<Vec<String>> {
+    pub fn median_and_largest(&self) -> Result<Vec<String>> {
         let mut funds: Vec<_> = self.rows.keys().collect();
         funds.sort_by_key(|fund| self.rows[*fund].len());
         let largest = *funds.last().context("the file has no funds")?;

@@ -110,7 +110,9 @@ pub fn check(entries: &[Entry], oracle: &Oracle) -> Report {
 /// Checks a record against the chain as it stands now. Whatever is certified and is not settled by now is wrong.
 pub async fn check_against_chain(entries: &[Entry], rpc: &Rpc, funds: Funds) -> Result<Report> {
     let settled = rpc.settled().await?;
-    let mut report = check(entries, &Oracle::from_rpc(rpc, funds, Grid::every_block(settled)).await?);
+    let wallets = Vec::from_iter(exchanges(entries).filter_map(|exchange| exchange.question.wallet()));
+    let oracle = Oracle::from_rpc_with_wallets(rpc, funds, Grid::every_block(settled), &wallets).await?;
+    let mut report = check(entries, &oracle);
     let unsettled = exchanges(entries).filter(|exchange| certified_block(exchange) > Some(settled));
     let why = format!("the chain has settled only block {settled}");
     report.violations.extend(unsettled.map(|exchange| Promise::RefusedPastWatermark.broken(exchange, &why)));

@@ -8,6 +8,9 @@ use std::path::Path;
 
 pub type Address = [u8; 20];
 
+/// It parts the name of a fund from the number of its copy.
+const COPY_MARK: &str = "-copy-";
+
 /// The owners whose holdings the oracle tracks.
 #[derive(Clone, Debug, Default)]
 pub struct Funds {
@@ -53,6 +56,19 @@ impl Funds {
         let wallet = const_hex::decode_to_array(wallet).with_context(|| format!("{wallet} is not an address"))?;
         self.wallets.entry(wallet).or_default().push(Ownership { owner, from, to });
         Ok(())
+    }
+
+    pub fn has_wallet(&self, wallet: &Address) -> bool {
+        self.wallets.contains_key(wallet)
+    }
+
+    /// For a fund with the same rows as another. The oracle expects the same answers of it.
+    pub fn name_of_copy(fund: &str, number: u32) -> String {
+        format!("{fund}{COPY_MARK}{number:08x}")
+    }
+
+    pub(super) fn original(name: &str) -> &str {
+        name.split_once(COPY_MARK).map_or(name, |(original, _)| original)
     }
 
     pub fn names(&self) -> Vec<String> {

@@ -155,7 +155,7 @@ impl Oracle {
     }
 
     fn history(&self, owner: &str, block: u64) -> Option<&history::History> {
-        self.owners.get(owner).filter(|_| self.marks.contains_key(&block))
+        self.owners.get(Funds::original(owner)).filter(|_| self.marks.contains_key(&block))
     }
 
     /// From now on it expects funds' holdings without their items.

@@ -33,9 +33,16 @@ pub const BUSIEST_WALLETS: usize = 16;
 impl Oracle {
     /// Reads settled blocks through JSON-RPC, which shares nothing with the endpoint that the product reads.
     pub async fn from_rpc(rpc: &Rpc, funds: Funds, grid: Grid) -> Result<Self> {
+        Self::from_rpc_with_wallets(rpc, funds, grid, &[]).await
+    }
+
+    /// The same, with these wallets as its sample.
+    pub async fn from_rpc_with_wallets(rpc: &Rpc, funds: Funds, grid: Grid, wallets: &[&str]) -> Result<Self> {
         let settled = rpc.settled().await?;
         ensure!(grid.through <= settled, "block {} is past the settled tip, {settled}", grid.through);
-        let tally = Arc::new(Tally::new(funds, grid, Detail::Full));
+        let mut tally = Tally::new(funds, grid, Detail::Full);
+        tally.wallets = wallets.iter().map(const_hex::decode_to_array).collect::<Result<_, _>>()?;
+        let tally = Arc::new(tally);
         let read = |heights: RangeInclusive<u64>| {
             let tally = tally.clone();
             async move {

@@ -6,6 +6,7 @@ mod file;
 mod machine;
 mod nemesis;
 mod network;
+mod newcomers;
 mod node_faults;
 mod service;
 mod source_faults;
@@ -28,6 +29,7 @@ use checker::Checker;
 use file::{Action, Lane};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use nemesis::Nemesis;
+use newcomers::Newcomers;
 use rand::prelude::*;
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
@@ -82,11 +84,18 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let manifest = site.dir.join("cluster/cluster.json");
     let start_checker = || Checker::start(site, &chain, &manifest, scenario.seed, scenario.analysts);
     let checker = (scenario.analysts > 0).then(start_checker).transpose()?;
+    // The checker asks such questions itself, and accounts for every import.
+    let newcomers = checker.is_none().then(|| Newcomers::draw(&chain, &cluster.clients, &recorder));
+    let newcomers = OptionFuture::from(newcomers).await.transpose()?;
     let trial = async {
         let nemesis =
             Nemesis::new(scenario, &chain, &cluster, &archive, &recorder, checker.as_ref(), succession.as_ref());
-        inflict(scenario, &nemesis).await?;
-        heal(&chain, &cluster, &recorder).await
+        tokio::select! {
+            inflicted = inflict(scenario, &nemesis) => inflicted?,
+            Some(failed) = OptionFuture::from(newcomers.as_ref().map(|it| it.ask_forever(scenario.seed))) => failed?,
+        }
+        heal(&chain, &cluster, &recorder).await?;
+        OptionFuture::from(newcomers.as_ref().map(|it| it.insist(chain.history_end()))).await.transpose().map(drop)
     };
     let outcome = tokio::select! {
         outcome = trial => outcome,
@@ -254,5 +263,10 @@ async fn heal(chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<(
         let gaps = recorder.ask(&cluster.clients[0], Question::Gaps).await;
         require(gaps == Outcome::Gaps(Vec::new()), format!("{gaps:?}"))
     };
-    until("the gaps to clear", no_gaps).await
+    until("the gaps to clear", no_gaps).await?;
+    let is_indexed = || async {
+        let owed = cluster.status().await?.index_backlog;
+        require(owed == 0, format!("{owed} pieces of work are owed"))
+    };
+    until("the indexes to be whole", is_indexed).await
 }
