@@ -86,6 +86,7 @@ found it, its cause, the fix and the wrong guesses.
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions
+- [account-proof](account-proof.md): auditing every leg of the index by account, and the index in the simulation and the scenarios
 - [index-costs](index-costs.md): what the marks cost on the main figure's clock, and what was cut
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [answers-by-size](answers-by-size.md): any wallet by its located pages, giants in shards of tokens, and books from disk
