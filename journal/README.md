@@ -82,9 +82,11 @@ found it, its cause, the fix and the wrong guesses.
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
+- [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions
+- [account-proof](account-proof.md): auditing every leg of the index by account, and the index in the simulation and the scenarios
 - [index-costs](index-costs.md): what the marks cost on the main figure's clock, and what was cut
 - [holdings-at-scale](holdings-at-scale.md): folding ahead of W, and which nodes sum a question
 - [answers-by-size](answers-by-size.md): any wallet by its located pages, giants in shards of tokens, and books from disk

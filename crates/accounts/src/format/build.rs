@@ -3,10 +3,11 @@
 use super::collect::{PARTITION_BITS, read_record};
 use super::entry::{Entry, WINDOW};
 use super::key::Key;
-use super::shard::{self, Pages, Place};
+use super::shard::{Pages, Place};
 use super::{Batch, Built, Malformed, check, require, shape_for};
 use crate::Fingerprint;
 use bytes::Bytes;
+use corvid::{PREFETCH_DISTANCE, prefetch};
 use ledger::Contracts;
 use ledger::runs::Shape;
 use rayon::prelude::*;
@@ -30,7 +31,7 @@ pub fn build(
     let shape = shape_for(bytes / 2, shard_bits);
     let first_block = batches.first().map_or(0, |batch| batch.span.start);
     let mut facts = Vec::from_iter(batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.facts)));
-    shard::sort_facts(&mut facts);
+    facts.par_sort_unstable();
 
     // Each tile frees its records, so the run takes hardly more memory than its batches did.
     let group_bits = ((bytes / TILE_BYTES).max(1).ilog2() as u8).max(shape.shard_bits).min(PARTITION_BITS);
@@ -54,15 +55,18 @@ pub fn build(
 
     let shards = tiles.into_par_iter().chunks(1 << (tile_bits - shape.shard_bits)).enumerate().map(|(nth, tiles)| {
         let place = Place { bits: shape.shard_bits, nth: nth as u32 };
-        let shard = Pages::join(tiles).finish(place, place.own_facts(&facts));
-        Ok((check::read_back(&shard, contracts)?, shard))
+        let facts = place.own_facts(&facts);
+        let shard = Pages::join(tiles).finish(place, facts);
+        Ok((check::read_back(&shard, facts, contracts)?, facts.len(), shard))
     });
     let mut built = Built { files: Vec::new(), read_back: Fingerprint::default() };
-    for (read_back, shard) in shards.collect::<Result<Vec<_>, _>>()? {
+    let mut facts_left = facts.len();
+    for (read_back, facts, shard) in shards.collect::<Result<Vec<_>, _>>()? {
         built.read_back += read_back;
         built.files.push(shard);
+        facts_left -= facts;
     }
-    Ok((shape, built))
+    require(facts_left == 0).map(|()| (shape, built))
 }
 
 #[derive(Default)]
@@ -114,15 +118,21 @@ fn deal(from: &[u64], to: &mut [u64], shift: u32) {
 
 #[inline(always)]
 fn record(records: &[u8], place: u64) -> Result<(Key, Entry<'_>, usize), Malformed> {
-    read_record(records.get((place % (1 << PLACE_BITS)) as usize..).ok_or(Malformed)?)
+    read_record(records.get(start_of(place)..).ok_or(Malformed)?)
+}
+
+#[inline(always)]
+fn start_of(place: u64) -> usize {
+    (place % (1 << PLACE_BITS)) as usize
 }
 
 fn write_tile(records: &[u8], order: &[u64], mut pages: Pages, contracts: &Contracts) -> Result<Pages, Malformed> {
-    let mut entries = Vec::new();
+    let (mut entries, mut later) = (Vec::new(), order.iter().skip(2 * PREFETCH_DISTANCE));
     for places in order.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
         let (key, mut is_one_account) = (record(records, places[0])?.0, true);
         entries.clear();
         for &place in places {
+            later.next().and_then(|&it| records.get(start_of(it)..)?.first_chunk::<48>()).inspect(|it| prefetch(*it));
             let (own, entry, _) = record(records, place)?;
             is_one_account &= own == key;
             entries.push(entry);

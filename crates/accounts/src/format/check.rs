@@ -1,12 +1,13 @@
 //! Reads a whole shard back, and checks all that a look-up relies on.
 
-use super::entry::List;
+use super::entry::{Resolved, each_resolved};
 use super::fingerprint::of_subject;
 use super::key::Key;
 use super::lanes::{Busy, Lane};
 use super::shard::{self, Account, Accounts, Footer, PIECE_PAGES, POINTER_BYTES, Pointer};
 use super::sums::{self, ITEMS, LEVELS, TOKENS};
 use super::{Malformed, fingerprint, require};
+use crate::emitters::Fact;
 use crate::{Amount, Fingerprint, Leg, Total};
 use bytes::Bytes;
 use corvid::Address;
@@ -21,30 +22,39 @@ pub fn each_stored_leg(
     mut take: impl FnMut(&Address, &Leg),
 ) -> Result<(), Malformed> {
     let shard = Shard::new(shard, contracts)?;
-    shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut take))
+    let mut room = Room::default();
+    shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut room, &mut take))
 }
 
-/// The same, for the legs' fingerprint.
-pub fn read_back(shard: &Bytes, contracts: &Contracts) -> Result<Fingerprint, Malformed> {
+/// The same, for the legs' fingerprint. The shard must have just the earliest of `facts`, which are in order.
+pub fn read_back(shard: &Bytes, facts: &[Fact], contracts: &Contracts) -> Result<Fingerprint, Malformed> {
     let shard = Shard::new(shard, contracts)?;
-    let pages = (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map(|next| {
-        let mut sum = Fingerprint::default();
-        shard.page(
-            &[shard.pointers[next - 1], shard.pointers[next]],
-            #[inline(always)]
-            |account, leg| sum += fingerprint(account, leg),
-        )?;
-        Ok(sum)
-    });
+    let earliest = facts.chunk_by(|a, b| a.emitter() == b.emitter() && a.sign() == b.sign());
+    require(earliest.filter_map(|same| same.iter().min_by_key(|it| it.block())).eq(&shard.facts))?;
+    let pages =
+        (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map_init(Room::default, |room, next| {
+            let mut sum = Fingerprint::default();
+            shard.page(
+                &[shard.pointers[next - 1], shard.pointers[next]],
+                room,
+                #[inline(always)]
+                |account, leg| sum += fingerprint(account, leg),
+            )?;
+            Ok(sum)
+        });
     pages.try_reduce(Fingerprint::default, |mut sum, more| {
         sum += more;
         Ok(sum)
     })
 }
 
+/// A page's accounts, and its entries, each with its account's place.
+type Room<'a> = (Vec<Address>, Vec<(Resolved<'a>, usize)>);
+
 struct Shard<'a> {
     bytes: &'a [u8],
     footer: Footer,
+    facts: Vec<Fact>,
     pointers: Vec<Pointer>,
     contracts: &'a Contracts,
 }
@@ -63,52 +73,52 @@ impl<'a> Shard<'a> {
         require(root.eq(pages.iter().step_by(PIECE_PAGES).map(|it| it.key)))?;
         require(pointers.is_sorted_by(|a, b| a.start < b.start))?;
         require(pointers[0].start == 0 && end.start == footer.page_bytes)?;
-        Ok(Self { bytes, footer, pointers, contracts })
+        Ok(Self { bytes, footer, facts, pointers, contracts })
     }
 
     #[inline(always)]
-    fn page(&self, [own, next]: &[Pointer; 2], mut take: impl FnMut(&Address, &Leg)) -> Result<(), Malformed> {
-        let take = &mut take;
+    fn page(
+        &self,
+        [own, next]: &[Pointer; 2],
+        (addresses, entries): &mut Room<'a>,
+        mut take: impl FnMut(&Address, &Leg),
+    ) -> Result<(), Malformed> {
         let Footer { place, span, page_bytes, .. } = self.footer;
         let mut accounts = Accounts::new(&self.bytes[own.start as usize..], next.start - own.start, span.start)?;
         let mut last = None;
+        addresses.clear();
+        entries.clear();
         while let Some((key, account)) = accounts.next()? {
             require(last.map_or(key == own.key, |last| last < key && !own.is_busy))?;
             require(key.prefix(place.bits) == place.nth && own.is_busy == matches!(account, Account::Busy(_)))?;
-            let address = key.address();
             match account {
-                Account::List(list) => require(self.list(list, &address, take)? < span.end)?,
+                Account::List(mut list) => {
+                    while let Some((entry, fields)) = list.next()? {
+                        entries.push((fields.resolve(entry, self.contracts)?, addresses.len()));
+                    }
+                    addresses.push(key.address());
+                    require(list.block < span.end)?;
+                }
                 Account::Busy(busy) => {
-                    busy.table.lanes.iter().try_for_each(|lane| self.lane(&busy, lane, &address, take))?
+                    busy.table.lanes.iter().try_for_each(|lane| self.lane(&busy, lane, &key.address(), &mut take))?;
                 }
             }
             last = Some(key);
         }
+        for (resolved, nth) in &*entries {
+            let account = &addresses[*nth];
+            resolved.each_leg(
+                #[inline(always)]
+                |leg| take(account, leg),
+            );
+        }
         require(next.start == page_bytes || last < Some(next.key))
-    }
-
-    /// Gives the last block.
-    #[inline(always)]
-    fn list(&self, list: List<'_>, account: &Address, take: &mut impl FnMut(&Address, &Leg)) -> Result<u64, Malformed> {
-        list.each(
-            #[inline(always)]
-            |entry, fields| {
-                let token = fields.token().address(self.contracts)?;
-                fields.expand(
-                    entry.block(),
-                    token,
-                    #[inline(always)]
-                    |leg| take(account, leg),
-                );
-                Ok(())
-            },
-        )
     }
 
     #[inline(never)]
     fn lane(
         &self,
-        busy: &Busy<'_>,
+        busy: &Busy<'a>,
         lane: &Lane,
         account: &Address,
         take: &mut impl FnMut(&Address, &Leg),
@@ -118,30 +128,33 @@ impl<'a> Shard<'a> {
         let is_summed = [TOKENS, ITEMS].map(|level| marks[1..].iter().any(|mark| mark.sums[level].is_some()));
         let (mut running, mut entries) = (Checksums::default(), 0);
         for [from, to] in marks.array_windows() {
-            let last = busy.between(from, to)?.each(|entry, fields| {
-                let token = fields.token().address(self.contracts)?;
-                require(fields.kind().stream() == lane.stream && lane.tokens.has(&token))?;
-                fields.expand(
-                    entry.block(),
-                    token,
-                    #[inline(always)]
-                    |leg| {
-                        let &Leg { token, item, form, role, amount, .. } = leg;
-                        if is_summed[usize::from(item.is_some())] {
-                            running.add(Total { token, item, form, role, amount: amount.into(), count: 1 });
-                        }
-                        take(account, leg);
-                    },
-                );
-                entries += 1;
-                Ok(())
-            })?;
+            let mut list = busy.between(from, to)?;
+            each_resolved(
+                self.contracts,
+                || list.next(),
+                |resolved| {
+                    require(resolved.fields.kind().stream() == lane.stream && lane.tokens.has(resolved.token))?;
+                    resolved.each_leg(
+                        #[inline(always)]
+                        |leg| {
+                            let &Leg { token, item, form, role, amount, .. } = leg;
+                            if is_summed[usize::from(item.is_some())] {
+                                running.add(Total { token, item, form, role, amount: amount.into(), count: 1 });
+                            }
+                            take(account, leg);
+                        },
+                    );
+                    entries += 1;
+                    Ok(())
+                },
+            )?;
             require(
-                (last, entries) == (to.block, to.entries) && (to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none()),
+                (list.block, entries) == (to.block, to.entries)
+                    && (to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none()),
             )?;
             for (level, range) in to.sums.iter().enumerate().filter_map(|(level, it)| Some((level, it.as_ref()?))) {
                 let (mut saved, mut expected) = (Checksums::default(), Checksums::default());
-                sums::each_total(busy.bytes(range), self.contracts, |total| saved.add(total))?;
+                sums::each_total(busy.bytes(range), self.contracts, |_| true, |total| saved.add(total))?;
                 expected.0[level] = running.0[level];
                 require(saved.0 == expected.0)?;
             }

@@ -2,7 +2,7 @@
 //!
 //! A lane is a list, followed by its saved sums. It is cut into *stretches*, each with a *mark* that says where it ends.
 
-use super::entry::{Buffer, Entry, List, WINDOW};
+use super::entry::{Buffer, Entry, List, Resolved, WINDOW, each_resolved, prefetching};
 use super::kind::STREAMS;
 use super::sums::{LEVELS, Sums};
 use super::{Malformed, require, take, take_array, take_number};
@@ -140,7 +140,7 @@ pub fn write<'a>(
     out: &mut Buffer,
     loose: &[Entry<'a>],
     stored: &[Busy<'a>],
-    contracts: &Contracts,
+    contracts: &'a Contracts,
 ) -> Result<Height, Malformed> {
     let lanes = |stream| {
         stored
@@ -148,10 +148,14 @@ pub fn write<'a>(
             .flat_map(|it| it.table.lanes.iter().map(move |lane| (it, lane)))
             .filter(move |it| it.1.stream == stream)
     };
-    let mut bytes = [0; STREAMS];
-    for entry in loose {
-        bytes[entry.fields()?.kind().stream()] += entry.len() as u64;
-    }
+    let place = |it: &Resolved<'_>| (it.fields.kind().stream() as u8, finest_of(it.token));
+    let (mut bytes, mut places, mut rest) = ([0; STREAMS], Vec::with_capacity(loose.len()), prefetching(loose));
+    let next = || rest.next().map(|entry| Ok((entry, entry.fields()?))).transpose();
+    each_resolved(contracts, next, |resolved| {
+        bytes[resolved.fields.kind().stream()] += resolved.entry().len() as u64;
+        places.push(place(resolved));
+        Ok(())
+    })?;
     let bits: [u8; STREAMS] = std::array::from_fn(|stream| {
         let bytes = bytes[stream] + lanes(stream).map(|(_, lane)| lane.list.end - lane.list.start).sum::<u64>();
         let bits = ((bytes / LANE_BYTES).max(1).ilog2() as u8).min(MOST_BITS);
@@ -161,22 +165,16 @@ pub fn write<'a>(
     // Only small lanes are cut further. A large one is copied as it is read.
     let mut dealt = bits.map(|bits| vec![Vec::new(); 1 << bits]);
     let mut copied = bits.map(|bits| vec![Vec::new(); 1 << bits]);
-    let mut deal = |entry: Entry<'a>| {
-        let fields = entry.fields()?;
-        let (stream, mut nth) = (fields.kind().stream(), 0);
-        if bits[stream] > 0 {
-            nth = finest_of(&fields.token().address(contracts)?) >> (MOST_BITS - bits[stream]);
-        }
-        dealt[stream][usize::from(nth)].push(entry);
+    let mut deal = |entry, (stream, finest): (u8, u8)| {
+        dealt[usize::from(stream)][usize::from(finest >> (MOST_BITS - bits[usize::from(stream)]))].push(entry);
         Ok(())
     };
-    loose.iter().copied().try_for_each(&mut deal)?;
+    loose.iter().zip(places).try_for_each(|(&entry, place)| deal(entry, place))?;
     for (busy, lane) in (0..STREAMS).flat_map(lanes) {
+        let mut list = busy.list(lane)?;
         match lane.bits == bits[lane.stream] {
-            true => {
-                copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(busy.list(lane)?)
-            }
-            false => busy.list(lane)?.each(|entry, _| deal(entry)).map(drop)?,
+            true => copied[lane.stream][usize::from(lane.tokens.first >> (MOST_BITS - lane.bits))].push(list),
+            false => each_resolved(contracts, || list.next(), |it| deal(it.entry(), place(it)))?,
         }
     }
 
@@ -194,10 +192,11 @@ pub fn write<'a>(
             };
             let bytes = entries.iter().map(|it| it.len()).chain(lists.iter().map(|it| it.bytes().len())).sum();
             match lists.is_empty() {
-                true => writer.put_lane(entries.into_iter(), bytes, &mut table)?,
+                true => writer.put_lane(prefetching(&entries), bytes, &mut table)?,
                 false => {
                     let is_before = |a: &Entry<'_>, b: &Entry<'_>| a.block() < b.block();
-                    let all = lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(entries, is_before);
+                    let all =
+                        lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(prefetching(&entries), is_before);
                     writer.put_lane(all, bytes, &mut table)?;
                 }
             }
