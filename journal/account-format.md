@@ -4,14 +4,14 @@
 
 Backfill had about 1,100 CPU-ns an event. The index by account was to take 200 of them, from the pages to a stored run that has been
 read back, and 15 to 17 bytes an event on the dense profile and 22 on million-contracts. [The format](../docs/internals/account-format.md)
-is what came of it. **It misses all three figures**, the first by a little.
+is what came of it. **It misses all three figures.**
 
 ## Method
 
 `account_costs` takes the last 24M events of a profile, seals them in 48 segments, builds three runs whose segments interleave, and merges
 those. Its memory has been touched before. It counts neither the copies to stores, nor making `Transfers` of a page, which is part of sealing.
 
-All figures are from a 32-thread EPYC whose other threads were busy, with a load average of 25 to 35. Each row is one run. Sealing the same
+All figures are from a 32-thread EPYC whose other threads were busy, with a load average of 25 to 35. Each figure is of one run. Sealing the same
 blocks took 279 to 353 ns with no change that could explain it, so **a difference under 15% means little**. No run was on an idle machine.
 
 ## What it costs
@@ -26,6 +26,8 @@ blocks took 279 to 353 ns with no change that could explain it, so **a differenc
 | Bytes of a batch in memory | 52 | 53 |
 | **Bytes of first runs** | **20.4** | **29.4** |
 | Bytes when merged | 19.7 | 27.6 |
+
+Two more runs of each, at a load average of up to 120, took 232 and 240 ns together on the dense profile, and 257 and 252 on million-contracts.
 
 An event has 1.32 entries. Counting their fields gives 5.6 bytes an event of amounts and IDs, about 3.5 of tokens, and 6 of heads and gaps.
 Keys take 1.8 in the merged dense run, and 8.9 on million-contracts, where 24M events have 11M accounts. Facts are estimated at 1.3, and
@@ -56,7 +58,7 @@ wanted, since they lie in nearly all 64 lanes.
 The steps of one row were not timed apart. The second row's gain is partly the measurement's: page faults were a tenth of the whole profile.
 
 - **Wrong guess: that the processor would overlap the dictionary's misses.** One load took 56% of the read-back's loop, since branches on
-  the entry's kind cut the overlap short. Tokens are now resolved a batch ahead. That also halved the time to visit a leg.
+  the entry's kind cut the overlap short. Tokens are now resolved a batch ahead. Over all the steps, the time to visit a leg halved.
 - **Wrong guess: that blocks have under 1,024 transactions.** The head was sized on the middle of the history. At its end many entries took the
   13-byte head, which cost 3.3 bytes an event.
 - For 100 tokens, the wanted IDs are tested before the dictionary is read. That took the visit from 31 ms to 12.
