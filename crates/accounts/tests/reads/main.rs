@@ -74,6 +74,8 @@ async fn a_read_whose_runs_are_merged_and_deleted_under_it_takes_the_merge() {
     world.index(&[windows(0, 1), windows(3, 6)], 1, None).await;
     world.index(&[windows(1, 3)], 0, None).await;
     let (view, family, span) = (world.view(), Family::Balances, Span::new(5, 350));
+    // Having read only one input, the follower would take the other's few blocks from the events.
+    world.follower.emitted(&view, FIRST, 383).await.unwrap();
     let (accounts, stalled) = (world.accounts(&view, family).await, world.store.gate.write().await);
     let merge = async {
         world.merge().await;
