@@ -127,6 +127,7 @@ impl Amount {
 }
 
 impl From<U256> for Amount {
+    #[inline]
     fn from(amount: U256) -> Self {
         let [a, b, c, d] = amount.into_limbs();
         Self(Wide::from_limbs([a, b, c, d, 0]))

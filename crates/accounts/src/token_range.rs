@@ -38,6 +38,7 @@ impl TokenRange {
         (self.first..=self.last).map(move |nth| TokenRange { first: nth, last: nth, ..self })
     }
 
+    #[inline]
     pub fn has(self, token: &Address) -> bool {
         (self.first..=self.last).contains(&finest_of(token))
     }

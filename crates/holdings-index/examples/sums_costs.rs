@@ -136,7 +136,7 @@ async fn main() {
 
     println!("CPU-ms of net balances\n    rows   direct  at the end  at any block  its first 64th");
     let (end, all, first) = (world.end(), TokenRange::ALL, TokenRange::split(64)[0]);
-    for rows in [8, 16, 33, 64, 200, 1000, usize::MAX] {
+    for rows in [8, 16, 32, 64, 200, 1000, usize::MAX] {
         let mut sums = [0.0; 4];
         let some = funds
             .iter()

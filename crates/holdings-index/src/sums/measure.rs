@@ -14,33 +14,41 @@ use std::ops::AddAssign;
 const PRIME: u64 = (1 << 61) - 1;
 
 /// What a count of one weighs against a unit of an amount.
-const COUNT_WEIGHT: u64 = 0x0b7e_1516_28ae_d2a6;
+const COUNT_WEIGHT: i128 = 0x00b7_e151_628a_ed2b;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Measure(pub u64);
+/// It is reduced only when it is compared or stored. Each term is below 2^64.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Measure(u128);
+
+impl Measure {
+    pub fn reduced(self) -> u64 {
+        (self.0 % u128::from(PRIME)) as u64
+    }
+}
+
+impl From<u64> for Measure {
+    fn from(stored: u64) -> Self {
+        Self(stored.into())
+    }
+}
+
+impl PartialEq for Measure {
+    fn eq(&self, other: &Self) -> bool {
+        self.reduced() == other.reduced()
+    }
+}
 
 impl AddAssign for Measure {
     #[inline(always)]
     fn add_assign(&mut self, other: Self) {
-        self.0 = reduce(u128::from(self.0) + u128::from(other.0));
+        self.0 = self.0.wrapping_add(other.0);
     }
 }
 
-impl std::ops::Neg for Measure {
-    type Output = Self;
-
-    #[inline(always)]
-    fn neg(self) -> Self {
-        Self(reduce((PRIME - self.0 % PRIME).into()))
-    }
-}
-
-/// Takes less than 2^124.
+/// The same modulo the prime. It takes less than 2^124.
 #[inline(always)]
-fn reduce(value: u128) -> u64 {
-    let once = (value as u64 & PRIME) + (value >> 61) as u64;
-    let twice = (once & PRIME) + (once >> 61);
-    if twice >= PRIME { twice - PRIME } else { twice }
+fn fold(value: u128) -> u64 {
+    (value as u64 & PRIME).wrapping_add((value >> 61) as u64)
 }
 
 /// Files hold measures, so this must never change within a format.
@@ -54,6 +62,7 @@ fn mix(a: u64, b: u64) -> u64 {
 #[derive(Clone, Copy)]
 pub struct Term {
     asset: u64,
+    /// Below twice the prime.
     size: u64,
 }
 
@@ -65,14 +74,25 @@ impl Term {
         if let Some(&[a, b, c, d]) = item.map(U256::as_limbs) {
             asset = mix(mix(mix(asset, a), b), mix(c, d));
         }
-        let count = reduce((i128::from(count) + 8 * i128::from(PRIME)) as u128);
-        Self { asset, size: reduce(u128::from(count) * u128::from(COUNT_WEIGHT) + u128::from(residue(amount))) }
+        // 2^64 is 8 modulo the prime. A multiple of that keeps the sum above zero.
+        let &[a, b, c, d, top] = amount.limbs();
+        let low = [(a, 0), (b, 3), (c, 6), (d, 9)]
+            .into_iter()
+            .fold(0, |sum: i128, (limb, bits)| sum.wrapping_add(i128::from(limb) << bits));
+        let signed = (i128::from(top as i64) << 12).wrapping_add(i128::from(count).wrapping_mul(COUNT_WEIGHT));
+        Self { asset, size: fold(low.wrapping_add(signed).wrapping_add(i128::from(PRIME) << 60) as u128) }
+    }
+
+    #[inline(always)]
+    fn negated(self, is_negated: bool) -> Self {
+        Self { size: if is_negated { (2 * PRIME).wrapping_sub(self.size) } else { self.size }, ..self }
     }
 
     #[inline(always)]
     fn weighed(self, kind: Kind, source: Height, effective: Height) -> Measure {
-        let hash = mix(mix(self.asset, source << 3 | kind as u64), effective) >> 3 | 1;
-        Measure(reduce(u128::from(hash) * u128::from(self.size)))
+        let asset = if effective == source { self.asset } else { mix(self.asset, effective) };
+        let hash = mix(asset, source << 3 | kind as u64) >> 3 | 1;
+        Measure(fold(u128::from(hash) * u128::from(self.size)).into())
     }
 
     /// That of a single leg's posting. An internal transfer is its two legs.
@@ -91,14 +111,6 @@ impl Term {
     pub fn in_sum(self, posting: &Posting, end: Height) -> Measure {
         self.weighed(posting.kind, 0, if posting.effective < end { 0 } else { posting.effective })
     }
-}
-
-/// 2^64 is 8 modulo the prime.
-#[inline(always)]
-fn residue(amount: &Amount) -> u64 {
-    let limbs = amount.limbs();
-    let unsigned: u128 = (0..).zip(limbs).map(|(nth, &limb)| u128::from(limb) << (3 * nth)).sum();
-    reduce(unsigned + if amount.is_negative() { u128::from(PRIME) - (1 << 15) } else { 0 })
 }
 
 /// What a definition's single postings must add up to, taken from its wallets' legs.
@@ -124,14 +136,13 @@ impl OfLegs {
             return;
         }
         let term = Term::new(&leg.token, leg.item.as_ref(), leg.form, &leg.amount.into(), 1);
-        let signed = |measure: Measure| match leg.role {
-            Role::Received => measure,
-            Role::Sent => -measure,
-            _ => Measure::default(),
+        let carried = |kind, edge| match leg.role {
+            Role::ToSelf => Measure::default(),
+            role => term.negated(role == Role::Sent).weighed(kind, block, edge),
         };
         for stake in stakes {
             if block < stake.from_block {
-                self.moved += signed(term.weighed(Kind::Joined, block, stake.from_block));
+                self.moved += carried(Kind::Joined, stake.from_block);
             } else {
                 let kind = match leg.role {
                     Role::Received => Kind::In,
@@ -141,7 +152,7 @@ impl OfLegs {
                 self.moved += term.of_single(&Posting::one_event(kind, leg.form, block, block));
             }
             if let Some(end) = stake.to_block {
-                self.moved += signed(term.weighed(Kind::Left, block, end));
+                self.moved += carried(Kind::Left, end);
             }
         }
     }
@@ -150,11 +161,32 @@ impl OfLegs {
     pub fn finish(mut self, kind: Kind) -> Measure {
         self.named.sort_unstable_by_key(|it| (it.0, it.1));
         for same in self.named.chunk_by(|a, b| a.0 == b.0) {
-            let weighed =
-                |&(position, from, term, _): &(Position, Height, Term, bool)| term.weighed(kind, position.block, from);
-            self.moved += weighed(&same[0]);
-            same.iter().filter(|it| it.3).for_each(|apart| self.moved += -weighed(apart));
+            let (position, from, term, _) = same[0];
+            self.moved += term.weighed(kind, position.block, from);
+            for &(_, from, term, _) in same.iter().filter(|it| it.3) {
+                self.moved += term.negated(true).weighed(kind, position.block, from);
+            }
         }
         self.moved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sum_has_the_measure_of_its_terms_whatever_their_signs_and_sizes() {
+        let term = |amount, count| Term::new(&Address::repeat_byte(7), None, Form::Transfer, &amount, count);
+        let of = |term: Term| term.weighed(Kind::In, 5, 5);
+        let amounts =
+            (0..=256).step_by(7).map(|bits| Amount::from(U256::MAX >> bits)).flat_map(|it| [it, -it, it + it]);
+        for (a, b, count) in itertools::iproduct!(amounts.clone(), amounts, [1, -1, i64::MAX - 1, i64::MIN + 1]) {
+            let mut both = of(term(a, count));
+            both += of(term(b, 1));
+            assert_eq!(both, of(term(a + b, count + 1)));
+            assert_ne!(both, of(term(a + b + Amount::ONE, count + 1)));
+            assert_eq!(of(term(a, count).negated(true)), of(term(-a, -count)));
+        }
     }
 }

@@ -52,7 +52,7 @@ impl Default for Config {
             builds: true,
             cache_bytes: 192 << 20,
             stranded: ledger::STRANDED,
-            small_fund_rows: 32,
+            small_fund_rows: 16,
             least_replaced_rows: 100_000,
             job_bytes: 32 << 20,
             leaf_legs: 4096,

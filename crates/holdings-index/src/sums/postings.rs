@@ -41,7 +41,9 @@ struct Packing {
     legs: Vec<Packed>,
     /// The number of each leg's token.
     numbers: Vec<u32>,
-    tokens: HashMap<Address, u32>,
+    /// By [`rank`], which is hashed in registers.
+    tokens: HashMap<(u64, u64, u32), u32>,
+    addresses: Vec<Address>,
     /// Amounts and items that do not fit.
     wide: Vec<(U256, U256)>,
 }
@@ -49,8 +51,10 @@ struct Packing {
 impl Packing {
     #[inline(always)]
     fn add(&mut self, leg: &Leg, stake: usize, is_apart: bool) {
-        let next = self.tokens.len() as u32;
-        self.numbers.push(*self.tokens.entry(leg.token).or_insert(next));
+        self.numbers.push(*self.tokens.entry(rank(&leg.token)).or_insert_with(|| {
+            self.addresses.push(leg.token);
+            self.addresses.len() as u32 - 1
+        }));
         let (item, mut flags) = (leg.item.unwrap_or_default(), HAS_ITEM * u8::from(leg.item.is_some()));
         let (amount, item) = match (leg.amount.as_limbs(), item.as_limbs()) {
             (&[low, high, 0, 0], &[item, 0, 0, 0]) => ([low, high], item),
@@ -74,7 +78,7 @@ impl Packing {
 
     /// The tokens in order, each with where its legs end in the list of their places.
     fn by_token(&self) -> (Vec<(Address, u32)>, Vec<u32>) {
-        let mut tokens = Vec::from_iter(self.tokens.iter().map(|(&token, &number)| (token, number)));
+        let mut tokens = Vec::from_iter(self.addresses.iter().copied().zip(0..));
         tokens.sort_unstable_by_key(|(token, _)| rank(token));
         let (mut next, mut end) = (vec![0; tokens.len()], 0);
         self.numbers.iter().for_each(|&number| next[number as usize] += 1);

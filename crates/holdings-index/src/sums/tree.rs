@@ -106,7 +106,7 @@ impl Header {
     fn fixed(start: &[u8]) -> Result<(Measure, usize), Malformed> {
         let (&measure, rest) = start.split_first_chunk().ok_or(Malformed)?;
         let leaves = u32::from_le_bytes(*rest.first_chunk().ok_or(Malformed)?);
-        if leaves == 0 { Err(Malformed) } else { Ok((Measure(u64::from_le_bytes(measure)), leaves as usize)) }
+        if leaves == 0 { Err(Malformed) } else { Ok((u64::from_le_bytes(measure).into(), leaves as usize)) }
     }
 
     /// `len` is that of the whole tree.
@@ -173,7 +173,10 @@ impl TreeWriter {
             own,
             &mut self.own,
             |posting| posting.source,
-            |postings, end, sums| sums.extend_from_slice(adder.sums_until(end, postings.iter().copied())),
+            |postings, end, sums| match postings {
+                [only] if only.effective == only.source => sums.push(*only),
+                _ => sums.extend_from_slice(adder.sums_until(end, postings.iter().copied())),
+            },
             |node, postings| sections[2 * node].push_own(token, id, postings),
         );
         Levels { shape, runs }.climb(
@@ -181,8 +184,12 @@ impl TreeWriter {
             &mut self.items,
             |(_, posting)| posting.source,
             |items, end, sums| {
-                items.sort_unstable_by_key(|it| it.0);
+                items.sort_unstable_by(|a, b| a.0.as_limbs().cmp(b.0.as_limbs()));
                 for same in items.chunk_by(|a, b| a.0 == b.0) {
+                    if same.len() == 1 && same[0].1.effective == same[0].1.source {
+                        sums.push(same[0]);
+                        continue;
+                    }
                     sums.extend(adder.sums_until(end, same.iter().map(|it| it.1)).iter().map(|&sum| (same[0].0, sum)));
                 }
             },
@@ -197,7 +204,7 @@ impl TreeWriter {
             return;
         }
         let borders = &self.shape.borders;
-        file.extend(measure.0.to_le_bytes());
+        file.extend(measure.reduced().to_le_bytes());
         file.extend((borders.len() as u32 - 1).to_le_bytes());
         file.extend(borders.iter().flat_map(|border| border.to_le_bytes()));
         let mut end = FIXED_BYTES + 8 * borders.len() + 4 * sections.len();
@@ -281,10 +288,12 @@ pub fn verify(tree: &[u8], contracts: &Contracts) -> Result<Header, Malformed> {
                     |token, item, posting| {
                         is_in_place &= span.contains(posting.source) & (item.is_some() == are_items);
                         let term = Term::new(token, item, posting.form, &posting.amount, posting.count);
-                        own += if level == 0 { term.of_single(posting) } else { term.in_sum(posting, span.end) };
-                        if let Some((_, end)) = parent {
-                            for_parent += term.in_sum(posting, end);
-                        }
+                        let in_sum = term.in_sum(posting, span.end);
+                        own += if level == 0 { term.of_single(posting) } else { in_sum };
+                        for_parent += match parent {
+                            Some((_, end)) if posting.effective >= span.end => term.in_sum(posting, end),
+                            _ => in_sum,
+                        };
                     },
                 )?;
             }

@@ -17,7 +17,7 @@ const LEAST_REST: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// The planner also rests this many times as long as it took.
-const REST_FACTOR: u32 = 20;
+const REST_FACTOR: u32 = 30;
 
 /// For how long a job is left to one worker, before the next may take it too.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -56,9 +56,14 @@ impl Sums {
 
     async fn plan(self: &Arc<Self>) {
         let (ledger, mut lost) = (&self.remote.ledger, LostSince::default());
+        let mut last_plan = (None, Instant::now());
         loop {
             let (view, started, mut changes) = (ledger.view(), Instant::now(), Vec::new());
-            if view.workers().next() == Some(self.remote.here()) && view.funds.version.0 > 0 {
+            // Most changes of the ledger are none of these. Whatever else a plan rests on can wait a moment.
+            let basis = Some((view.sums.clone(), view.accounts.clone(), view.log.frontier, view.funds.version));
+            let is_due = basis != last_plan.0 || started - last_plan.1 >= LONGEST_REST;
+            if is_due && view.workers().next() == Some(self.remote.here()) && view.funds.version.0 > 0 {
+                last_plan = (basis, started);
                 let given_up = lost.given_up(&view, started, self.config.stranded);
                 let given_up = Vec::from_iter(given_up.into_iter().filter(|id| view.sums.files.contains_key(id)));
                 let (this, view) = (self.clone(), view.clone());
