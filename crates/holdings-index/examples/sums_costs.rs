@@ -124,9 +124,9 @@ async fn main() {
         let wallets = large.flatten().map(|row| row.wallet).unique().collect_vec();
         let (legs, bytes) = (legs_of(&world, &wallets).await as f64, written.iter().sum::<u64>() as f64);
         println!(
-            "{} wallets, {legs} legs, {} files in {wall:.2?}. For each leg: {:.0} ns, {:.1} bytes. For each event: {:.1} ns, {:.2} bytes",
+            "{} wallets, {legs} legs, files of {:?} kB in {wall:.2?}. For each leg: {:.0} ns, {:.1} bytes. For each event: {:.1} ns, {:.2} bytes",
             wallets.len(),
-            written.len(),
+            written.iter().map(|bytes| bytes / 1000).collect_vec(),
             cpu / legs,
             bytes / legs,
             cpu / events,

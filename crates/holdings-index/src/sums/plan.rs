@@ -16,6 +16,9 @@ const WAVE_EVENTS_PER_ROW: u64 = 256;
 /// A merge of small files makes one at least this many times as large as each.
 const GROWTH: u64 = 3;
 
+/// The same where they have over a quarter of what a job holds. It leaves alone the parts of a job that has just been divided.
+const LARGE_GROWTH: u64 = 6;
+
 /// What a file counts as beside its bytes, so that those with none are merged too.
 const EMPTY_BYTES: u64 = 4096;
 
@@ -143,7 +146,8 @@ impl<'a> Plan<'a> {
         let (mut files, mut total, mut best) = (self.free().into_iter().sorted_by_key(weight).collect_vec(), 0, 0);
         for (count, file) in (1..).zip(&files) {
             total += weight(file);
-            if GROWTH * weight(file) <= total && total <= self.config.job_bytes as u64 {
+            let most = self.config.job_bytes as u64;
+            if total <= most && weight(file) * if total <= most / 4 { GROWTH } else { LARGE_GROWTH } <= total {
                 best = count;
             }
         }
