@@ -10,7 +10,7 @@ mod world;
 
 use accounts::{Family, Leg, TokenRange, Total, Visitor, Want};
 use corvid::{Address, Span};
-use holdings_index::direct::Direct;
+use holdings_index::direct::{Direct, Room};
 use holdings_index::order::{Detail, Extent, Focus};
 use holdings_index::section::Excerpt;
 use holdings_index::sums::Config;
@@ -82,8 +82,15 @@ async fn question(world: &World, fund: &str, (first, tokens): (u64, TokenRange),
         let excerpts: Vec<Excerpt> = match is_stored {
             true => node.sums.read(view, definitions, extent, focus).await.unwrap().remove(0).excerpts,
             false => {
-                let direct =
-                    Direct { accounts: &node.accounts, view, definitions, extent, focus, is_background: false };
+                let direct = Direct {
+                    accounts: &node.accounts,
+                    view,
+                    definitions,
+                    extent,
+                    focus,
+                    room: Room::default(),
+                    is_background: false,
+                };
                 direct.excerpts().await.unwrap().remove(0)
             }
         };

@@ -4,13 +4,10 @@ use crate::HoldingsError;
 use corvid::{Address, Height, Span};
 use ledger::{Funds, FundsVersion, Ownership};
 use serde::{Deserialize, Serialize};
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, sync::Arc};
 
-/// Names a definition's section in every file. It hashes the definition, so a file is never read as another fund's.
+/// A hash of a definition, so that what is stored or remembered is never read as another fund's.
 pub type Key = u128;
-
-/// The lists of emitters lie side by side at the start of a file, so they are read without the rest.
-pub const LIST_KEYS: Range<Key> = 0..0;
 
 /// Whose balances are asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,12 +113,6 @@ impl Definition {
         let parts = [self.key, span.start.into(), span.end.into()].map(Key::to_le_bytes);
         let key = key_of(blake3::hash(parts.as_flattened()).as_bytes());
         Self { name: Name::Part(Box::new(self.name.clone())), key, stakes: stakes.copied().collect() }
-    }
-
-    /// Whether its stakes are the very rows that the registry has for its fund now, and so take no memory of their own.
-    pub fn shares_rows_with(&self, funds: &Funds) -> bool {
-        let Name::Fund { name, .. } = &self.name else { return false };
-        funds.get(name, funds.version).is_some_and(|(_, rows)| Arc::ptr_eq(&rows, &self.stakes))
     }
 
     pub fn stakes_on(&self, wallet: Address) -> impl Iterator<Item = &Ownership> {

@@ -3,8 +3,6 @@
 //! A *definition* is a set of wallets, each owned for some blocks. `direct` turns its wallets' legs into *postings*
 //! (`posting`, `section`). For a large fund that is done once, and stored as its `sums`. `gather` puts the two together.
 
-#![allow(unused)]
-
 pub mod cache;
 pub mod cpu;
 pub mod definition;

@@ -18,18 +18,16 @@ pub enum Kind {
     Joined,
     /// Part of the balance that a wallet takes away.
     Left,
-    /// A count of undecoded events. Its token matters only in the list of emitters, where it is the contract.
+    /// A count of undecoded events. Its token is the zero address.
     Undecoded,
     /// A count of the contract's events that are no ERC-20 transfer and not harmless.
     Irregular,
-    /// In the list of emitters: the contract is a token.
-    Token,
 }
 
 impl Kind {
-    pub const ALL: [Kind; 8] = {
+    pub const ALL: [Kind; 7] = {
         use Kind::*;
-        [In, Out, Internal, Joined, Left, Undecoded, Irregular, Token]
+        [In, Out, Internal, Joined, Left, Undecoded, Irregular]
     };
 
     /// Whether it stands for a transfer, and so counts from its own block.

@@ -145,7 +145,7 @@ fn line(Asset { token, token_id }: Asset, rule: TokenRule, postings: &[Posting],
             Kind::Internal => line.internal += size,
             Kind::Joined => line.joined += size,
             Kind::Left => line.left += size,
-            Kind::Undecoded | Kind::Irregular | Kind::Token => {}
+            Kind::Undecoded | Kind::Irregular => {}
         }
     }
     line

@@ -13,7 +13,7 @@ use std::ops::Range;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Spelling {
     Whole,
-    /// The first half of an address whose second is zero, as in the lists of emitters.
+    /// The first half of an address whose second is zero, as the zero address is.
     Half,
     /// Its place in the contract dictionary. Only files have these.
     Id,

@@ -10,7 +10,7 @@ use crate::definition::Definition;
 use crate::order::Detail;
 use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
-use corvid::{Address, Span};
+use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::sums::{JobId, Piece, Region, SumsChange};
@@ -291,4 +291,48 @@ fn joined(piece: Piece, trees: &[(Piece, Bytes)], leaf_legs: usize, contracts: &
     })?;
     writer.finish(due, &mut tree);
     Ok((piece, tree, due))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::measure::OfLegs;
+    use super::*;
+    use crate::posting::{Kind, Posting};
+    use accounts::{Leg, Role};
+    use corvid::{Position, Span, U256, token::Form};
+
+    #[test]
+    fn a_file_is_refused_unless_it_has_just_the_postings_of_its_legs() {
+        let (token, span, mut due) = (Address::repeat_byte(7), Span::new(0, 100), OfLegs::default());
+        let stakes = Definition::of_wallet(Address::ZERO).stakes;
+        let posting = |block| {
+            let (position, amount) = (Position { block, tx_index: 0, event_index: 0 }, U256::from(block));
+            due.add(
+                &stakes,
+                &Leg { position, token, item: None, form: Form::Transfer, role: Role::Sent, amount },
+                false,
+            );
+            Posting { amount: amount.into(), ..Posting::one_event(Kind::Out, Form::Transfer, block, block) }
+        };
+        let (sound, due) = (span.heights().map(posting).collect_vec(), due.finish(Kind::Irregular));
+        let is_taken = |change: fn(&mut Vec<Posting>)| {
+            let (mut writer, mut tree) = (TreeWriter::new(Shape::cut(span, span.heights().collect(), 3)), Vec::new());
+            let mut postings = sound.clone();
+            change(&mut postings);
+            writer.push(&token, Contracts::UNLISTED, &mut postings, &mut []);
+            writer.finish(due, &mut tree);
+            checked_file(vec![((0, span), tree, due)], &Contracts::default()).is_ok()
+        };
+        assert!(is_taken(|_| {}));
+        let changes: [fn(&mut Vec<Posting>); 7] = [
+            |all| all.clear(),
+            |all| _ = all.remove(0),
+            |all| all.push(all[5]),
+            |all| all[5].kind = Kind::Internal,
+            |all| all[5].effective += 1,
+            |all| all[5].amount += (U256::ONE << 200_usize).into(),
+            |all| (all[5].amount, all[6].amount) = (all[6].amount, all[5].amount),
+        ];
+        assert_eq!(changes.map(is_taken), [false; 7]);
+    }
 }

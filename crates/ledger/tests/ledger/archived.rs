@@ -18,7 +18,7 @@ impl Fixture {
         self.run(Command::Revoke(holder.epoch)).and(result)
     }
 
-    fn upload(&mut self, file: FileId) {
+    pub fn upload(&mut self, file: FileId) {
         let holder = self.acquire(Task::Copy);
         let copy = ArchiveCopy { pack: holder.name(), offset: 0, in_bucket: false, is_damaged: false };
         self.commit(&holder, Work::Upload(vec![(file, copy)])).unwrap();
@@ -28,7 +28,7 @@ impl Fixture {
         self.run(Command::ReportArchive(report)).unwrap();
     }
 
-    fn successor(&self, edit: impl FnOnce(&mut Genesis)) -> Self {
+    pub fn successor(&self, edit: impl FnOnce(&mut Genesis)) -> Self {
         let mut genesis = self.state.genesis().unwrap();
         edit(&mut genesis);
         let mut new = Fixture { state: self.state.successor(7, 9, genesis).unwrap(), ..self.clone() };

@@ -21,6 +21,7 @@ mod removal;
 mod rights;
 mod sessions;
 mod size;
+mod sums;
 mod tip;
 mod waiting;
 mod zones;
