@@ -23,6 +23,8 @@ impl QueryLog {
         loop {
             let (spool, vitals) = (self.links.spool.clone(), self.links.ledger.vitals());
             let is_used = self.links.ledger.view().nodes.get(self.links.name()).is_some_and(has_spool);
+            // So the disks' capacity is known before others fill them, even if nobody asks until then.
+            self.allowances.limits(&self.links.ledger.view());
             let check = move || {
                 spool.seal_idle_copies();
                 (spool.keep_folder().and_then(|()| spool.streams()), spool.check_room(SHORT_LINE_BYTES, false))

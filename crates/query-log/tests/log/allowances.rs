@@ -86,8 +86,13 @@ async fn one_text_cannot_fill_the_share() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn disks_that_others_fill_take_no_allowance_away() -> Result<()> {
-    let cluster = on_disks_of(1 << 30).await?;
-    flood(&cluster, 3).await;
+    let mut cluster = on_disks_of(1 << 30).await?;
+    for nth in 0..3 {
+        cluster.set_free(nth, 0)?;
+        cluster.maintain(nth);
+        eventually("a look at its disk", async || cluster.problems(nth).contains("takes no entries")).await;
+        cluster.set_free(nth, 1 << 30)?;
+    }
     for nth in 0..3 {
         cluster.ledger.apply(Command::SetCapacity { node: name(nth), bytes: 1 << 20, cache_bytes: None })?;
     }
