@@ -10,7 +10,8 @@ use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
 
-static FILES: LazyLock<[Vec<u8>; 12]> = LazyLock::new(|| WORLD.files());
+static FILES: LazyLock<Vec<Vec<u8>>> =
+    LazyLock::new(|| WORLD.files().into_iter().chain(crate::matched::by_wallet::drafts().map(file)).collect());
 
 fn accepted(file: &[u8]) -> Signed {
     verify(file, &WORLD.keys()).unwrap()
@@ -171,7 +172,7 @@ fn the_page_shows_text_as_text_and_fetches_nothing() {
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
         assert_eq!(
             page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"),
-            nth < 5 || nth == 8 || nth == 11
+            nth < 5 || nth == 8 || nth == 11 || nth > 12
         );
     }
 }

@@ -89,8 +89,12 @@ pub fn rounded(value: &str) -> Draft {
     draft(merged([answer, json!({"rows": [], "materiality": materiality})]))
 }
 
-/// A wallet that is not owned matters whatever it is worth.
 pub fn under_a_policy() -> Draft {
+    WORLD.certificate(from_value(classed()).unwrap())
+}
+
+/// A wallet that is not owned matters whatever it is worth.
+fn classed() -> Value {
     let mut answer = json!(reconciliation());
     let classes = [
         json!({"class": "material", "decimals": 2, "price": "1.5", "value": "1.35"}),
@@ -106,7 +110,24 @@ pub fn under_a_policy() -> Draft {
     let [prices, exclude] = [0xe1, 0xe2].map(B256::repeat_byte);
     let policy = json!({"places": 8, "threshold": "10", "prices_sha256": prices, "exclude_sha256": exclude});
     answer["reconciliation"]["materiality"] = json!({"policy": policy, "totals": totals});
-    WORLD.certificate(from_value(answer).unwrap())
+    answer
+}
+
+/// Under today's rules, which count the negative balance of `LEAD`.
+fn of_third_version(answer: Value) -> Draft {
+    let mut draft =
+        if answer["terms"].is_null() { WORLD.certificate(from_value(answer).unwrap()) } else { draft(answer) };
+    let report = draft.report.as_mut().unwrap();
+    (report.comparison_version, report.negative_balances) = (report.comparison_version.and(Some(3)), Some(1));
+    draft
+}
+
+/// [`transactions`] and [`under_a_policy`], under today's rules.
+pub fn of_today() -> [Draft; 2] {
+    let mut classed = classed();
+    classed["reconciliation"]["rows"][1]["negative"] = true.into();
+    classed["reconciliation"]["materiality"]["compared_value"] = "100".into();
+    [by_hand(), classed].map(of_third_version)
 }
 
 /// The same as 0.5.0 would have signed it.
@@ -165,7 +186,7 @@ fn truncated_books_above_the_chain_verify_only_under_the_first_rules_and_with_a_
 #[tokio::test]
 async fn each_version_is_replayed_under_its_own_rules() {
     let url = serve(&WORLD.chain).await;
-    for (draft, warnings) in paired().into_iter().zip([4, 1]) {
+    for (draft, warnings) in paired().into_iter().chain(of_today()).zip([4, 1, 0, 0]) {
         let signed = verify(&file(draft), &WORLD.keys()).unwrap();
         let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
         evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await.unwrap();
@@ -175,6 +196,11 @@ async fn each_version_is_replayed_under_its_own_rules() {
 
 #[tokio::test]
 async fn false_matches_are_refuted_by_the_file_or_else_by_a_replay() {
+    refute_false_matches(draft).await;
+    refute_false_matches(of_third_version).await;
+}
+
+async fn refute_false_matches(draft: fn(Value) -> Draft) {
     let url = serve(&WORLD.chain).await;
     let judge = async |changes: &[(&str, Value)]| {
         let mut answer = by_hand();

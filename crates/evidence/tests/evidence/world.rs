@@ -263,7 +263,7 @@ impl World {
     }
 
     /// One true file of each kind.
-    pub fn files(&self) -> [Vec<u8>; 12] {
+    pub fn files(&self) -> [Vec<u8>; 14] {
         let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
         let (opening, bound) = (self.dated(99, self.time(99), 127), self.dated(BOUND, self.time(BOUND + 1) - 1, 255));
         let statement = Draft { opening, bound, ..self.certificate(statement()) };
@@ -274,6 +274,7 @@ impl World {
         let (items, manifest) = (self.with_items(reconciliation()), self.manifest(entries));
         let (event, link) = (self.event(120, 256), self.link(128, 256));
         let (matched, classed) = (crate::matched::transactions(), crate::matched::under_a_policy());
+        let [matched_today, classed_today] = crate::matched::of_today();
         [
             holdings,
             statement,
@@ -287,6 +288,8 @@ impl World {
             manifest,
             matched,
             classed,
+            matched_today,
+            classed_today,
         ]
         .map(file)
     }

@@ -128,17 +128,10 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         cli_as(&manifest, token, &certify).await?;
         let keys = cli_as(&manifest, token, &["keys", "list"]).await?;
         for file in [fresh].into_iter().chain((!is_first_format).then(|| site.dir.join("certificate.json"))) {
-            let [chain, cluster] = [&keys["chain_key"], &keys["cluster_keys"][usize::from(is_first_format)]]
-                .map(|key| key.as_str().unwrap_or(""));
-            run(Command::new(&site.binary).arg("verify").arg(file).args([
-                "--chain-key",
-                chain,
-                "--cluster-key",
-                cluster,
-            ]))?;
+            verify(site, &file, &keys, usize::from(is_first_format))?;
         }
         if !is_first_format {
-            assert_certified_as_then(site, &manifest, token, tokens_then).await?;
+            assert_certified_as_then(site, &manifest, token, &keys, tokens_then).await?;
         }
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         crate::query_log_faults::assert_has_all(&log, &site.dir.join("backup.json"))?;
@@ -240,17 +233,46 @@ fn move_data_folders(site: &Site, nodes: &[ManifestNode]) -> Result<()> {
 }
 
 /// The release's certificate, when made again under its versions, has its format and all that it said.
-async fn assert_certified_as_then(site: &Site, manifest: &Manifest, token: &str, tokens_version: u64) -> Result<()> {
+async fn assert_certified_as_then(
+    site: &Site,
+    manifest: &Manifest,
+    token: &str,
+    keys: &Value,
+    tokens_version: u64,
+) -> Result<()> {
     let (again, pin) = (site.dir.join("again.json"), format!("--tokens-version={tokens_version}"));
     cli_as(manifest, token, &["certify", "fund-0001", "--at=2025-12-31T23:59:50Z", &pin, "--out", text(&again)])
         .await?;
+    verify(site, &again, keys, 0)?;
     let read = |path: PathBuf| anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(path)?)?);
     let (mut then, mut now) = (read(site.dir.join("certificate.json"))?, read(again)?);
+    assert_format(&mut now, &then);
     without_new_marks(&mut now, &mut then);
-    for member in ["/format", "/report/answer", "/report/tokens_version", "/report/tokens_digest"] {
+    for member in ["/report/answer", "/report/tokens_version", "/report/tokens_digest"] {
         assert_eq!(now.pointer(member), then.pointer(member), "{member}");
     }
     Ok(())
+}
+
+/// With the `nth` of the cluster's `keys`.
+fn verify(site: &Site, file: &Path, keys: &Value, nth: usize) -> Result<()> {
+    let [chain, cluster] = [&keys["chain_key"], &keys["cluster_keys"][nth]].map(|key| key.as_str().unwrap_or(""));
+    let words = ["verify", text(file), "--chain-key", chain, "--cluster-key", cluster];
+    run(Command::new(&site.binary).args(words)).map(drop)
+}
+
+/// A certificate keeps its format, unless it has gained a member that needs a later one. It is then given the earlier, to be compared.
+fn assert_format(now: &mut Value, then: &Value) {
+    let has = |member: &str| !now["report"][member].is_null();
+    let expected = if has("negative_balances") || now["report"]["comparison_version"] == 3 {
+        "ledgerproof-evidence-v4".into()
+    } else if has("omits_ether_logs") {
+        "ledgerproof-evidence-v3".into()
+    } else {
+        then["format"].clone()
+    };
+    assert_eq!(now["format"], expected);
+    now["format"] = then["format"].clone();
 }
 
 /// Up to 0.6.0 no certificate marked its negative balances. `verify` has checked the marks, the digest and the signature.
@@ -264,7 +286,7 @@ fn without_new_marks(now: &mut Value, then: &mut Value) {
         let rows = lists.filter_map(Value::as_array_mut).flatten().filter_map(Value::as_object_mut);
         rows.for_each(|row| _ = row.remove("negative"));
         (file["report"]["negative_balances"], file["report"]["rows_hash"]) = (Value::Null, Value::Null);
-        (file["format"], file["signature"]) = (Value::Null, Value::Null);
+        file["signature"] = Value::Null;
     }
 }
 
@@ -314,11 +336,6 @@ fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
 fn without_new_fields(now: Value, then: &Value) -> Value {
     match (now, then) {
         (Value::Object(mut now), Value::Object(then)) => {
-            // An answer may have gained warnings, and must have lost none.
-            if let (Some(Value::Array(now)), Some(Value::Array(then))) = (now.get_mut("warnings"), then.get("warnings"))
-            {
-                now.retain(|warning| then.contains(warning));
-            }
             let kept = |(key, then): (&String, _)| Some((key.clone(), without_new_fields(now.remove(key)?, then)));
             Value::Object(then.iter().filter_map(kept).collect())
         }

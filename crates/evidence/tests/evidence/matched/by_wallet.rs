@@ -1,11 +1,11 @@
 //! Certificates of books that name wallets, with negative balances and a threshold, worked out by hand.
 
-use super::{draft, merged};
+use super::{merged, of_third_version};
 use crate::replay::serve;
 use crate::world::{BOUND, FUND, GOLD, LEAD, OVERDRAWN, WORLD, file, wallet};
 use corvid::{Address, B256, ChainKind, Height, U256};
 use evidence::{Draft, verify};
-use serde_json::{Value, from_value, json};
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 fn policy(totals: Value) -> Value {
@@ -89,21 +89,14 @@ fn transactions() -> Value {
     })
 }
 
-fn certified(answer: Value) -> Draft {
-    let mut draft =
-        if answer["terms"].is_null() { WORLD.certificate(from_value(answer).unwrap()) } else { draft(answer) };
-    let report = draft.report.as_mut().unwrap();
-    (report.comparison_version, report.negative_balances) = (report.comparison_version.and(Some(3)), Some(1));
-    draft
-}
-
 pub fn drafts() -> [Draft; 3] {
-    [balances(), by_digest(), transactions()].map(certified)
+    [balances(), by_digest(), transactions()].map(of_third_version)
 }
 
 async fn judge(url: &str, mut answer: Value, changes: &[(&str, Value)]) -> Result<Vec<String>, String> {
     changes.iter().for_each(|(path, value)| *answer.pointer_mut(path).unwrap() = value.clone());
-    let signed = verify(&file(certified(answer)), &WORLD.keys()).map_err(|reason| format!("offline: {reason}"))?;
+    let signed =
+        verify(&file(of_third_version(answer)), &WORLD.keys()).map_err(|reason| format!("offline: {reason}"))?;
     let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
     evidence::replay(&[(bound, report)], (ChainKind::Corvid, url), 3, drop).await.map_err(|it| it.to_string())?;
     let verdict = signed.verdict(None);

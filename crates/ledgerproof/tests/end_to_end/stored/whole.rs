@@ -154,14 +154,14 @@ fn without_source(site: &Site, name: &str, no_source: &NoSource) -> Result<Manif
 fn under_any_rules(mut file: Value) -> Value {
     if file["finality"].is_object() && file["report"].is_object() {
         file["report"]["omits_ether_logs"] = Value::Null;
-        (file["format"], file["signature"]) = (Value::Null, Value::Null);
+        file["signature"] = Value::Null;
     }
     let answer = &file["report"]["answer"];
     if answer["transactions"].is_object() || answer["reconciliation"]["materiality"].is_object() {
         let rows = file.pointer_mut("/report/answer/transactions/rows").and_then(Value::as_array_mut);
         rows.into_iter().flatten().for_each(|row| row["without_hash"] = Value::Null);
         (file["report"]["comparison_version"], file["report"]["rows_hash"]) = (Value::Null, Value::Null);
-        (file["format"], file["signature"]) = (Value::Null, Value::Null);
+        file["signature"] = Value::Null;
     }
     file
 }
@@ -176,7 +176,7 @@ fn under_second_rules(now: &mut Value, then: &mut Value) {
         materiality["policy"].as_object_mut().and_then(|it| it.remove("accept_threshold"));
     }
     now["report"]["comparison_version"] = 2.into();
-    [now, then].into_iter().for_each(|file| (file["format"], file["signature"]) = (Value::Null, Value::Null));
+    [now, then].into_iter().for_each(|file| file["signature"] = Value::Null);
 }
 
 async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
@@ -199,7 +199,6 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
     assert_refused(verdict(&revoked, &["whoami"]).await, "[unauthorized]");
 
     let keys = verdict(manifest, &["keys", "list"]).await?;
-    let [chain_key, cluster_key] = [&keys["chain_key"], &keys["cluster_keys"][1]].map(|it| it.as_str().unwrap_or(""));
     fs::create_dir(site.dir.join("again"))?;
     for (name, command) in &then.evidence {
         let has = |option: &str| command.iter().any(|word| word.starts_with(option));
@@ -208,13 +207,13 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
         ask(site, manifest, &[command.clone(), more].concat()).await?;
         let [stored, again] = ["evidence", "again"].map(|folder| site.dir.join(folder).join(name));
         for path in [&stored, &again] {
-            let verify = ["verify", text(path), "--chain-key", chain_key, "--cluster-key", cluster_key];
-            run(Command::new(&site.binary).args(verify))?;
+            super::verify(site, path, &keys, 1)?;
         }
         // A package's page has the day on which it was drawn.
         if stored.is_file() {
             let [stored, again] = [fs::read(stored)?, fs::read(again)?].map(|it| serde_json::from_slice::<Value>(&it));
             let (mut stored, mut again) = (stored?, again?);
+            super::assert_format(&mut again, &stored);
             super::without_new_marks(&mut again, &mut stored);
             under_second_rules(&mut again, &mut stored);
             let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };

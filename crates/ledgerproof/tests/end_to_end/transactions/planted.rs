@@ -13,21 +13,26 @@ const CASH: &str = "0x0606060606060606060606060606060606060606";
 const ART: &str = "0x0707070707070707070707070707070707070707";
 
 /// Each is the seed of its own transfers and errors.
-const FUNDS: std::ops::Range<u64> = 0..4;
+const FUNDS: std::ops::Range<u64> = 0..5;
+
+/// Its wallets send what they never got, so every balance of theirs is negative.
+const UNFUNDED: u64 = 4;
 
 /// At the price of 2, it is 500 `CASH`.
 const THRESHOLD: &str = "--prices=DIR/prices.csv --threshold=1000 --accept-threshold";
 
+const BREAKS: &str = "Breaks: ";
+
 /// That, and the most that rounding can take off an error.
 const MATERIAL: i64 = 550 * WHOLE;
 
-/// Some days have several transfers, which may cancel. Every second fund has only small ones. Each wallet is funded
-/// before the period, since no difference in a negative balance is set aside.
+/// Some days have several transfers, which may cancel. Every second fund has only small ones. Each wallet starts with
+/// a transfer before the period, which outweighs the rest.
 fn transfers(fund: u64) -> String {
     let mut random = StdRng::seed_from_u64(fund);
     let most = if fund.is_multiple_of(2) { 90_000 * WHOLE } else { 9 * WHOLE };
-    let mut events =
-        String::from_iter([0, 1].map(|nth| event(110, CASH, [0xeeee, 0xa000 + 2 * fund + nth], 10 * most)));
+    let start = |own| event(110, CASH, if fund == UNFUNDED { [own, 0xeeee] } else { [0xeeee, own] }, 10 * most);
+    let mut events = String::from_iter([0, 1].map(|nth| start(0xa000 + 2 * fund + nth)));
     for block in (170..440).step_by(30) {
         let mut amounts = Vec::from_iter((0..random.random_range(1..4)).map(|_| random.random_range(-most / 2..most)));
         amounts.extend(random.random_bool(0.3).then_some(-amounts[0]));
@@ -89,6 +94,12 @@ impl Desk {
         let words = Vec::from_iter(line.split_whitespace().map(|word| word.replace("DIR", text(&site.dir))));
         verdict(&self.0.cluster.manifest, &Vec::from_iter(words.iter().map(String::as_str))).await
     }
+
+    /// The command must fail for one of these `reasons`.
+    async fn assert_fails(&self, books: &str, options: &str, reasons: &[&str]) {
+        let said = self.reconcile(books, options).await.err().map(|it| it.to_string()).unwrap_or_default();
+        assert!(reasons.iter().any(|reason| said.contains(reason)), "{options}: {said}\n{books}");
+    }
 }
 
 fn with_an_error(mut rows: Vec<Row>, layout: Layout, random: &mut StdRng) -> Vec<Row> {
@@ -131,16 +142,25 @@ async fn right_books_pass_in_every_style_and_no_options_pass_a_material_error() 
             let netting = if layout == Layout::Day { "--netting=day" } else { "" };
             let (books, stated) =
                 (style.write(&fund, &rows), format!("--at=450 {} {} {netting}", digits.unit(), digits.policy()));
-            let outcome = desk.reconcile(&books, &stated).await;
-            assert!(outcome.is_ok(), "seed {seed}, {style:?}: {outcome:?}\n{books}");
+            let lenient = format!("{stated} {THRESHOLD}");
+            // No difference in a negative balance is set aside, be it rounding or a small error. Rounded transfers still match.
+            if seed == UNFUNDED && layout.has_balances() && !digits.policy().is_empty() {
+                desk.assert_fails(&books, &lenient, &[BREAKS]).await;
+            } else {
+                let outcome = desk.reconcile(&books, &stated).await;
+                assert!(outcome.is_ok(), "seed {seed}, {style:?}: {outcome:?}\n{books}");
+            }
+            if seed == UNFUNDED {
+                let mut rows = rows.clone();
+                rows[0].amount += 7 * WHOLE;
+                desk.assert_fails(&style.write(&fund, &rows), &lenient, &[BREAKS]).await;
+            }
             for _ in 0..3 {
                 let books = style.write(&fund, &with_an_error(rows.clone(), layout, random));
                 let options = format!("--at=450 {}", any_options(style, random));
-                let said = desk.reconcile(&books, &options).await.err().map(|it| it.to_string()).unwrap_or_default();
-                assert!(
-                    said.contains("Breaks: ") || said.contains("[invalid]"),
-                    "seed {seed}, {options}: {said}\n{books}"
-                );
+                desk.assert_fails(&books, &options, &[BREAKS, "[invalid]"]).await;
+                // Those may be refused whatever the rows are, as a day's sums are without netting. These are not.
+                desk.assert_fails(&books, &lenient, &[BREAKS]).await;
             }
         }
     }
