@@ -163,6 +163,7 @@ class Analyst(Visitor):
         """Asks any node for each page."""
         page = self.ask(kind, ask | bound)
         origin = page.answered and [page.reply["block_hash"], *(page.reply[name] for name in PINS)]
+        is_final = page.answered and page.reply.get("final")
         orphanable = page.answered and not page.reply["certified"]
         for _ in range(PAGES_PER_WALK):
             if not page.answered or page.reply.get("next") is None:
@@ -170,7 +171,7 @@ class Analyst(Visitor):
             self.shared.transfers += [row for row in page.reply.get("movements", [])[:2] if row.get("tx_hash")]
             following = ask | {
                 "cursor": page.reply["next"],
-                "note": {"orphanable": orphanable, "block": page.reply["block"], "of": origin},
+                "note": {"orphanable": orphanable, "block": page.reply["block"], "of": origin, "final": is_final},
             }
             for _ in range(TRIES_PER_PAGE):
                 if not (page := self.call(kind, following)).undecided:

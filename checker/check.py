@@ -24,6 +24,7 @@ from checker.queries import QUERIES
 
 PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.bounds,
+    judge_answers.finality,
     judge_answers.dates,
     judge_answers.holdings,
     judge_answers.by_wallet,
@@ -72,6 +73,7 @@ UPHEAVALS: dict[str, Callable[[Case], Verdicts]] = {
 }
 """Judged if the run is said to have had one."""
 NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
+    judge_answers.finality: {"holdings", "sql", "csv", "pg"},
     judge_answers.holdings: {"rows"},
     judge_answers.by_wallet: {"rows"},
     judge_answers.statements: {"rows"},

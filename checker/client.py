@@ -229,8 +229,9 @@ def _export(text: str) -> Json:
     if bound := CSV_BOUND.fullmatch(heading[-1]):
         reply |= {"certified": bound[1] == "certified", "block": int(bound[2]), "block_hash": bound[3]}
         reply |= {"funds_version": int(bound[4]), "decoder_version": int(bound[5])}
+        reply |= {"last_read": reply["block"], "final": postgres.is_final(heading[-1])}
         if bound[6]:
-            reply |= {"last_read": reply["block"], "block": int(bound[6]), "block_hash": bound[7]}
+            reply |= {"block": int(bound[6]), "block_hash": bound[7]}
     return reply
 
 

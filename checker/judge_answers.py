@@ -15,11 +15,17 @@ from checker.case import Case, Verdicts, differ
 from checker.chain import Asset, between
 from checker.history import Entry, Json
 from checker.proofs import is_signed
-from checker.queries import QUERIES, WIDE, Rows, Scope
+from checker.queries import OPEN, QUERIES, WIDE, Rows, Scope
+
+AT_A_BLOCK = (
+    *("holdings", "wallets", "statement", "movements", "unexplained", "ruled", "session_holdings"),
+    *("reconcile", "assess", "transactions"),
+)
+"""The questions whose own bound says whether they are final."""
 
 
 def bounds(case: Case) -> Verdicts:
-    """A certified answer names a block of the chain, and the one that was asked for. Only then is it final."""
+    """A certified answer names a block of the chain, and the one that was asked for."""
     for entry in case.history.entries:
         if entry.bounded:
             yield entry, _bound_fault(case, entry)
@@ -31,10 +37,6 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
         return f"answered at {block}"
     if "cursor" in entry.ask and [reply[name] for name in ("block_hash", *PINS)] != entry.ask["note"]["of"]:
         return "its bound is not that of the first page"
-    if entry.kind in ("holdings", "wallets", "statement", "movements") and "cursor" not in entry.ask:
-        is_final = reply["certified"] and not entry.ask.keys().isdisjoint({"at", "period"})
-        if reply["final"] != is_final:
-            return f"final should be {is_final}"
     if not reply.get("certified", True):
         allowed = "provisional" in entry.ask or entry.ask.get("note", {}).get("orphanable")
         return None if allowed else "not certified, though nobody allowed that"
@@ -50,6 +52,23 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
     if "time" in reply and moment_ms(reply["time"]) != case.chain.times_ms[block]:
         return f"the block's time is not {reply['time']}"
     return differ({name: reply[name] for name in expected}, expected)
+
+
+def finality(case: Case) -> Verdicts:
+    """Each answer says if it is final. It is just if it is certified, and its block was stated or its SQL is closed."""
+    for entry in case.history.answers("sql", "csv", "pg", *AT_A_BLOCK):
+        note = entry.ask.get("note", {})
+        if not entry.bounded:
+            continue
+        if "cursor" in entry.ask:
+            is_final = note["final"]
+        elif entry.kind in AT_A_BLOCK:
+            is_final = entry.reply["certified"] and not entry.ask.keys().isdisjoint({"at", "period"})
+        elif "query" in note or not entry.reply["certified"]:
+            is_final = entry.reply["certified"] and note["query"] not in OPEN
+        else:
+            continue
+        yield entry, None if entry.reply.get("final") is is_final else f"final should be {is_final}"
 
 
 def dates(case: Case) -> Verdicts:
@@ -164,13 +183,19 @@ def sql(case: Case) -> Verdicts:
         note = entry.ask.get("note", {})
         if "query" in note and not entry.bounded:
             yield entry, "names no bound"
-        elif "query" in note and entry.reply.get("last_read", note["last"]) != note["last"]:
+        elif "query" in note and entry.kind == "csv" and entry.reply["last_read"] != _last_read(entry):
             yield entry, f"the file says that its rows end at block {entry.reply['last_read']}"
         elif "query" in note and case.is_canonical(entry):
             scope = Scope(case.chain, note["first"], note["last"], note["wallet"], note["tx"], entry.reply["block"])
             if note["query"] in WIDE:
                 scope = scope._replace(wallet="", tx="", bound=scope.last)
             yield entry, differ(_as_text(entry.reply["rows"]), _expected_rows(note["query"], scope))
+
+
+def _last_read(export: Entry) -> int:
+    """A file is read to its bound unless it is certified and its query has an upper limit."""
+    note, reply = export.ask["note"], export.reply
+    return int(note["last"] if reply["certified"] and "{last}" in QUERIES[note["query"]][0] else reply["block"])
 
 
 @cache

@@ -14,6 +14,7 @@ from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
 from checker.client import OWN_NAMES
 from checker.history import NO_REPLY, Entry, Json
+from checker.judge_answers import AT_A_BLOCK
 from checker.load import is_whole, logged_at
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
@@ -65,8 +66,8 @@ def question_of(entry: Entry) -> str | None:
 
 
 def differ_again(entry: Entry, earlier: Entry) -> str | None:
-    """Compares two answers to one question. If just one named its block, `final` differs, and so does a cursor."""
-    if ("at" in entry.ask) == ("at" in earlier.ask):
+    """Compares two answers to one question. Outside SQL, naming the block changes `final` and the cursor."""
+    if entry.kind not in AT_A_BLOCK or ("at" in entry.ask) == ("at" in earlier.ask):
         return differ(entry.reply, earlier.reply)
     return differ(*(it.reply | {"final": None, "next": bool(it.reply.get("next"))} for it in (entry, earlier)))
 

@@ -15,6 +15,13 @@ SSL_REQUEST = struct.pack("!II", 8, 80877103)
 SETTINGS = ("at", "provisional", "funds_version", "decoder_version")
 STATUS_OF_SQLSTATE = {"55000": 409, "57P03": 503, "40001": 503, "42501": 403, "28P01": 401, "54000": 422, "XX000": 500}
 BOUND = re.compile(r"(NOT )?certified.*? block (\d+) .*funds version (\d+), decoder version (\d+)")
+FINALITY = re.compile(r"; (?:(final)|so far, through block \d+)(?:[;)]|$)")
+
+
+def is_final(bound: str) -> bool | None:
+    """What a notice or the heading of a CSV file says. None if it does not."""
+    said = FINALITY.search(bound)
+    return bool(said[1]) if said else None
 
 
 def query(url: str, login: tuple[str, str], ask: Ask, tls: ssl.SSLContext | None, timeout: float) -> tuple[int, Json]:
@@ -44,7 +51,7 @@ def _converse(link: socket.socket, stream: BufferedIOBase, password: str, statem
             code = fields["M"].split(":")[0]
             return STATUS_OF_SQLSTATE.get(fields["C"], 400), {"error": {"code": code, "message": fields["M"]}}
         elif tag == b"N" and (bound := BOUND.search(_fields(body)["M"])):
-            reply |= {"certified": not bound[1], "block": int(bound[2])}
+            reply |= {"certified": not bound[1], "block": int(bound[2]), "final": is_final(bound.string)}
             reply |= {"funds_version": int(bound[3]), "decoder_version": int(bound[4])}
         elif tag == b"D":
             reply["rows"].append(_row(body))

@@ -42,13 +42,17 @@ class Scope(NamedTuple):
 QUERIES: dict[str, tuple[str, Callable[[Scope], Rows]]] = {}
 WIDE: set[str] = set()
 """Those that read most of history, and whose rows depend only on their span."""
+OPEN: set[str] = set()
+"""Those that leave a table of the chain with no upper limit, so that their answers are never final."""
 
 
-def query(sql: str, wide: bool = False) -> Callable[[Callable[[Scope], Rows]], None]:
+def query(sql: str, wide: bool = False, is_open: bool = False) -> Callable[[Callable[[Scope], Rows]], None]:
     def register(rows: Callable[[Scope], Rows]) -> None:
         QUERIES[rows.__name__] = (f"{sql} limit {ROW_LIMIT}", lambda scope: islice(rows(scope), ROW_LIMIT))
         if wide:
             WIDE.add(rows.__name__)
+        if is_open:
+            OPEN.add(rows.__name__)
 
     return register
 
@@ -63,7 +67,8 @@ def raw_events(scope: Scope) -> Rows:
 
 @query(
     f"select {POSITION}, tx_hash, token, sender, recipient, amount from transfers "
-    "where sender = '{wallet}' or recipient = '{wallet}' order by 1 desc, 2 desc, 3 desc"
+    "where sender = '{wallet}' or recipient = '{wallet}' order by 1 desc, 2 desc, 3 desc",
+    is_open=True,
 )
 def newest_of_wallet(scope: Scope) -> Rows:
     return reversed(scope.of_wallet)
@@ -72,7 +77,8 @@ def newest_of_wallet(scope: Scope) -> Rows:
 @query(
     "select token, sum(case when recipient = '{wallet}' then amount else 0 end) "
     "- sum(case when sender = '{wallet}' then amount else 0 end) "
-    "from transfers where '{wallet}' in (sender, recipient) group by token order by token"
+    "from transfers where '{wallet}' in (sender, recipient) group by token order by token",
+    is_open=True,
 )
 def balances_of_wallet(scope: Scope) -> Rows:
     sums: Counter[str] = Counter()
@@ -110,7 +116,8 @@ def running_total(scope: Scope) -> Rows:
 
 @query(
     "select (select count(*) from events), (select sum(committed_events) from tx_counts), "
-    "(select max(block) from events), count(*), sum(amount) from transfers"
+    "(select max(block) from events), count(*), sum(amount) from transfers",
+    is_open=True,
 )
 def whole_history(scope: Scope) -> Rows:
     events, transfers = between(scope.chain.events, 0, scope.bound), between(scope.chain.transfers, 0, scope.bound)
@@ -120,7 +127,8 @@ def whole_history(scope: Scope) -> Rows:
 
 @query(
     f"select block, hash, committed_events, count(tx_hash) "
-    f"from blocks left join events using (block) where {SPAN} group by 1, 2, 3 order by 1"
+    f"from blocks left join events using (block) where {SPAN} group by 1, 2, 3 order by 1",
+    is_open=True,
 )
 def counts_by_block(scope: Scope) -> Rows:
     counts = Counter(event.block for event in scope.events)
@@ -132,12 +140,12 @@ def approvals(scope: Scope) -> Rows:
     return _decoded(scope.events, APPROVAL, 2)
 
 
-@query(f"select {POSITION}, account, amount from deposit order by 1, 2, 3")
+@query(f"select {POSITION}, account, amount from deposit order by 1, 2, 3", is_open=True)
 def deposits(scope: Scope) -> Rows:
     return _decoded(between(scope.chain.events, 0, scope.bound), DEPOSIT, 1)
 
 
-@query(f"select {POSITION}, contract, data from events where tx_hash = '{{tx}}' order by 1, 2, 3")
+@query(f"select {POSITION}, contract, data from events where tx_hash = '{{tx}}' order by 1, 2, 3", is_open=True)
 def transaction(scope: Scope) -> Rows:
     return [(*e[:3], e.contract, e.data) for e in between(scope.chain.events_of[scope.tx], 0, scope.bound)]
 

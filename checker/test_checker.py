@@ -334,17 +334,19 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.same_answer_again, "holdings", lambda e: add_one(e.reply["undecoded"], "tokens"))
 
     def test_an_answer_that_is_wrongly_final_or_so_far(self) -> None:
+        judged = [entry for entry, _ in judge_answers.finality(Case(self.honest, self.chain))]
+        sorts = {(entry.kind, "cursor" in entry.ask, entry.reply["final"]): entry for entry in judged}
+        self.assertLessEqual({(kind, False, it) for kind in ("holdings", "sql") for it in (False, True)}, sorts.keys())
+        for victim in sorts.values():
+            self.caught_in(judge_answers.finality, victim, lambda e: e.reply.update(final=not e.reply["final"]))
+            self.caught_in(judge_answers.finality, victim, lambda e: e.reply.pop("final"))
+
+    def test_a_file_that_names_only_its_bound(self) -> None:
         self.caught(
-            judge_answers.bounds,
-            "holdings",
-            lambda e: e.reply.update(final=True),
-            lambda e: not e.ask.keys() & {"at", "period", "cursor"} and e.bounded,
-        )
-        self.caught(
-            judge_answers.bounds,
-            "holdings",
-            lambda e: e.reply.update(final=False),
-            lambda e: "at" in e.ask and "cursor" not in e.ask and e.bounded and e.reply["certified"],
+            judge_answers.sql,
+            "csv",
+            lambda e: e.reply.update(last_read=e.reply["block"]),
+            lambda e: e.reply["last_read"] < e.reply["block"],
         )
 
     def test_a_lost_import_or_abi(self) -> None:
