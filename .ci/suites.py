@@ -127,7 +127,8 @@ class Checks:
         binary = {"LEDGERPROOF": str(self._target / "debug/ledgerproof")}
         for path in files(ROOT / "scenarios/short", "*"):
             run = [str(self._target / "debug/harness"), "run", str(path.relative_to(ROOT))]
-            yield self._single(f"scenario/{path.stem}", run, needs)
+            # One scenario has the threads and limits of a larger machine.
+            yield self._single(f"scenario/{path.stem}", run, needs, threads(8) if path.stem == "disks" else {})
             yield self._single(f"slow/scenario/{path.stem}", [".ci/slow-syncs", "log.redb", *run], needs)
         for path in files(ROOT / "checker", "test_*.py"):
             command = ["python3", "-m", "unittest", f"checker.{path.stem}"]
