@@ -100,18 +100,24 @@ in `final`. With `load-final.patch` it raised none. The load takes its four patc
 
 ## What the reviews found in the tests
 
-No check is dropped from CI, nothing in `tests/stored` changed, and every patch applies and would catch its fault. These are looser or weaker than they should be, and none is mended yet:
+No check is dropped from CI, nothing in `tests/stored` changed, and every patch applies and would catch its fault. These were looser or weaker than they should be. No stricter test has shown a fault of the product.
 
-| Where | What | Remedy |
+| Where | What was loose | Now |
 |---|---|---|
-| `end_to_end/transactions/planted.rs` | Errors in day books pass on the refusal for netting, if the trial states none | Also judge with `--netting=day` |
-| The same | Every wallet is funded, so no trial meets a negative balance | Add an unfunded fund |
-| `end_to_end/stored.rs`, `stored/whole.rs` | A certificate that gains marks has its `format` nulled on both sides, and `again.json` is not verified. Any new warning passes | Assert the format, verify the file, and delete the allowance for warnings |
-| `checker/judge_history.py` | `final` is left out of repeats of every kind, and judged for only four. SQL's is not judged | Judge it for all |
-| `checker/judge_answers.py`, `load-so-far-and-ends.patch` | The check of an export's last block passes a file that names only its bound. The patch sets `so_far` on every PostgreSQL connection | Demand the last block, and set it only for two queries |
-| `load-final.patch` | It passes an answer with no `final` | Demand the field |
-| The patches of `query-log-takes-the-reserve`, `distinct-on-misorders-intervals`, `guessed-unit…` and `item-ids…` | Like their originals, they can pass on an unrelated refusal | Demand the cause |
-| `evidence/tests/evidence/world.rs` | The tests of tampering and replay run only under the comparison's second version | Run them under the third too |
-| `.ci/suites.py` | Every node behaves as on two cores, and more tests keep their folders in memory | Give one scenario eight cores, and a disk to the ignored end-to-end tests |
+| `end_to_end/transactions/planted.rs` | Errors in day books passed on the refusal for netting, if the trial stated none | Every error must also give breaks under its books' true options and a threshold |
+| The same | Every wallet was funded, so no trial met a negative balance | One fund is unfunded. Its rounded balances and its small errors are breaks. Its rounded transfers still match, as the manual says |
+| `end_to_end/stored.rs`, `stored/whole.rs` | A certificate that gained marks had its `format` nulled on both sides, and `again.json` was not verified. Any new warning passed | The format is asserted, the file is verified, and stored warnings must be equal |
+| `checker/judge_history.py` | `final` was left out of repeats of every kind, and judged for only four | The promise `finality` demands it of every question, page and interface. Repeats of SQL are compared with it |
+| `checker/judge_answers.py`, `load-so-far-and-ends.patch` | A file that named only its bound passed. The patch set `so_far` on every PostgreSQL connection | The last block is demanded, and `so_far` is set for two queries |
+| `load-final.patch` | It passed an answer with no `final` | It demands the field, on every page |
+| The patches of `query-log-takes-the-reserve`, `distinct-on-misorders-intervals`, `guessed-unit…` and `item-ids…` | They could pass on an unrelated refusal | Three demand the cause, and the fourth an answer. All say `kept` |
+| `evidence/tests/evidence/world.rs` | The tests of tampering and replay ran only under the comparison's second version | They run under the third too, in both verifiers |
+| `.ci/suites.py` | Every node behaved as on two cores | The scenario `disks` has eight |
+| The same | More tests keep their folders in memory | **Open.** Give a disk to the ignored end-to-end tests |
+
+The stricter checks showed two cautious answers. A provisional export names its bound, whatever its limits. And a limit on the column of `left join ... using (block)` ends an export's rows, but leaves the answer "so far".
+
+The load's two patches were tried on a debug build, without the load's firewall: 45 s with seven kills, and 50 s with no fault. They raised no alarm in the end, and caught a removed `final` and files that named only their bound.
+The second run had 26 alarms of F3, all for a `period close` that got `not_ready` while a new ABI's decoder was being built. Those were not looked into.
 
 Most new tests of these fixes were not seen to fail without their code. The scripts that show the same faults do fail on 0.6.0.
