@@ -218,7 +218,7 @@ impl Asker<'_> {
         let with =
             |legs: u64, len: usize| accounts.iter().skip_while(|it| it.1 > legs).take(len).map(|it| it.0).collect_vec();
         let span = Span::new(0, whole.start + whole.len() * 3 / 4);
-        let net = Want { span, detail: Detail::Net, tokens: TokenRange::ALL, only: None };
+        let net = Want { span, detail: Detail::Net, tokens: TokenRange::ALL, only: None, only_names: false };
         let plain = Want { tokens: TokenRange::WITHOUT_ITEMS, ..net.clone() };
         let page = Want { tokens: TokenRange { first: 5, last: 5, has_items: true }, ..net.clone() };
         let only = Want { only: Some(tokens.into_iter().unique().take(100).sorted().collect()), ..plain.clone() };

@@ -10,8 +10,8 @@ use crate::shared::Shared;
 use crate::sums::{self, Stored, Sums};
 use accounts::{Family, TokenRange, token_range::finest_of};
 use corvid::{Address, Span};
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use ledger::{DecoderVersion, State, View};
 use std::{sync::Arc, time::Duration};
@@ -177,6 +177,16 @@ impl Gatherer {
         let mut all = stored.into_iter().map(|it| it.excerpts).collect_vec();
         lots.into_iter().flatten().zip(found.into_iter().flatten()).for_each(|(it, more)| all[it.1].extend(more));
         Ok(all)
+    }
+
+    /// The excerpts of one definition that has no stored sums. Unless its wallets are busy, they have all later tokens too.
+    /// Gives their range as well.
+    pub async fn first_tokens(&self, order: &Order) -> Result<(TokenRange, Vec<Excerpt>), HoldingsError> {
+        let direct = self.direct(order, &order.definitions, order.extent(Family::Balances, order.span));
+        let balances = direct.first_tokens().map_err(|error| naming(&order.definitions, error)).boxed();
+        let counts = order.has_undecoded().then(|| self.of_family(order, Family::Undecoded(order.decoder)).boxed());
+        let ((range, balances), counts) = futures::try_join!(balances, try_join_all(counts))?;
+        Ok((range, balances.into_iter().chain(counts.into_iter().flatten()).flatten().collect()))
     }
 
     /// The first blocks of the order's span, and its one definition's postings of balances there, with one for every leg.

@@ -15,7 +15,7 @@ use holdings_index::cpu::compute;
 use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::order::{Detail, Kinds};
-use holdings_index::section::{self, Excerpt};
+use holdings_index::section::{self, Excerpt, Malformed};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
@@ -98,8 +98,10 @@ impl Holdings {
         let (subject, from) = cursor.place_in_holdings(as_of, limit)?;
         let all = if cursor.omits_items() { TokenRange::WITHOUT_ITEMS } else { TokenRange::ALL };
         let asked = self.asked_for(as_of, self.definition(as_of, subject).await?, all).await?;
-        let Page { rows: holdings, warnings, next } =
-            asked.page(from, limit, |shard, wanted| asked.balances(shard, wanted).boxed()).await?;
+        let block = as_of.block;
+        let page = asked
+            .page((from, limit), block + 1, move |of, excerpts, wanted| totals::balances(of, excerpts, block, wanted));
+        let Page { rows: holdings, warnings, next } = page.await?;
         Ok(BalancesPage { holdings, warnings, next: cursor.going_on_at(next) })
     }
 
@@ -243,12 +245,37 @@ impl Asked {
         Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }
 
-    /// Up to `limit` rows from the asset `first` on. It reads the shards that it reaches, and no others.
-    pub async fn page<'a, T>(
+    /// Excerpts of the balances before `from_block`, and of the sums from there through the bound, with their range of tokens.
+    async fn first_tokens(
         &self,
-        first: Asset,
-        limit: usize,
-        of_shard: impl Fn(TokenRange, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
+        shard: TokenRange,
+        from_block: Height,
+    ) -> Result<(TokenRange, Vec<Excerpt>), HoldingsError> {
+        let below = self.below(shard, from_block);
+        if self.bytes.is_some() {
+            return Ok((shard, self.gather_through(below, Detail::Sums).await?));
+        }
+        let (rest, gatherer) =
+            (self.order(shard, Span::new(from_block, self.as_of.block + 1), Detail::Sums), &self.service.gatherer);
+        let (before, within) =
+            futures::try_join!(gatherer.first_tokens(&below).boxed(), gatherer.first_tokens(&rest).boxed())?;
+        let range = before.0.min(within.0);
+        let cut = |it: Excerpt| {
+            Ok(Excerpt {
+                section: if before.0 == within.0 { it.section } else { section::cut(it.section, range)? },
+                ..it
+            })
+        };
+        Ok((range, before.1.into_iter().chain(within.1).map(cut).collect::<Result<_, HoldingsError>>()?))
+    }
+
+    /// Up to `limit` rows from the asset `first` on, which `make` makes of [`Self::first_tokens`]. It reads the ranges of tokens
+    /// that it reaches, and no others.
+    pub async fn page<T: Send + 'static>(
+        &self,
+        (first, limit): (Asset, usize),
+        from_block: Height,
+        make: impl Fn((&Tokens, &Definition), &[Excerpt], Wanted) -> Result<Page<T>, Malformed> + Copy + Send + 'static,
     ) -> Result<Page<T>, HoldingsError> {
         let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
         let (start, mut shard) = (finest_of(&first.token), self.shard_of(&first.token));
@@ -256,7 +283,14 @@ impl Asked {
             shard = TokenRange { first: start, last: start, ..shard };
         }
         loop {
-            let part = of_shard(shard, Wanted { first, limit: limit - rows.len(), ..Wanted::ALL }).await?;
+            let ((range, excerpts), tokens) =
+                futures::try_join!(self.first_tokens(shard, from_block), self.service.tokens(&self.as_of))?;
+            let (subject, wanted) =
+                (self.definition.clone(), Wanted { first, limit: limit - rows.len(), ..Wanted::ALL });
+            let part = section::combine_each(vec![excerpts], range, move |it| make((&tokens, &subject), it, wanted))
+                .await?
+                .remove(0);
+            shard = range;
             rows.extend(part.rows);
             warnings.add(&part.warnings);
             if part.next.is_some() || shard.last == TokenRange::ALL.last {

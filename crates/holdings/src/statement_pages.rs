@@ -1,6 +1,6 @@
 //! A statement's lines a page at a time, or one token's. Either costs the shards that it reaches, and no others.
 
-use crate::totals::{Page, Wanted};
+use crate::totals::{self, Page, Wanted};
 use crate::{AsOf, Cursor, Holdings, HoldingsError, Statement, StatementPage, Subject};
 use corvid::{Asset, Height};
 use futures::FutureExt;
@@ -17,8 +17,11 @@ impl Holdings {
     ) -> Result<StatementPage, HoldingsError> {
         let ((subject, from), from_block) = (cursor.place_in_statement(as_of, limit)?, cursor.from_block);
         let asked = self.asked(as_of, subject).await?;
-        let of_shard = |shard, wanted| asked.statement(shard, from_block, wanted, identity).boxed();
-        let Page { rows: lines, warnings, next } = asked.page(from, limit, of_shard).await?;
+        let blocks = (from_block, as_of.block);
+        let page = asked.page((from, limit), from_block, move |of, excerpts, wanted| {
+            totals::roll_forward(of, excerpts, blocks, wanted)
+        });
+        let Page { rows: lines, warnings, next } = page.await?;
         Ok(StatementPage { statement: Statement { from_block, lines, warnings }, next: cursor.going_on_at(next) })
     }
 

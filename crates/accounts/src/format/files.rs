@@ -221,6 +221,7 @@ impl Shard<'_> {
         let table = Table::read(&head)?;
         require(table.len == end - start)?;
         let lanes = Vec::from_iter(table.lanes.iter().filter(|lane| select::is_wanted(lane, want)));
+        let has_all_tokens = lanes.len() == table.lanes.len();
         let in_file = |range: &Range<u64>| start + range.start..start + range.end;
 
         let marks = Vec::from_iter(lanes.iter().map(|lane| in_file(&lane.marks)));
@@ -230,12 +231,13 @@ impl Shard<'_> {
         };
         let lanes = lanes.into_iter().zip(marks).map(|(lane, marks)| Ok((lane, lane.read_marks(&marks)?)));
         let (pieces, end) = select::of_lanes(&lanes.collect::<Result<Vec<_>, Malformed>>()?, want);
-        if pieces.is_empty() {
+        if pieces.is_empty() && has_all_tokens {
             return Ok(Vec::new());
         }
         let ranges = Vec::from_iter(pieces.iter().map(|(_, range)| in_file(range)));
         let bytes = gather(&ranges, |range| self.read(range)).await?;
         let slice = Slice::new(&Vec::from_iter(pieces.iter().zip(&bytes).map(|(it, bytes)| (it.0, &bytes[..]))), end);
+        let slice = if has_all_tokens { slice } else { slice.of_some_tokens() };
         tokio::task::coop::consume_budget().await;
         Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect())
     }

@@ -31,7 +31,7 @@ pub fn is_wanted(lane: &Lane, want: &Want) -> bool {
     let has_some = |only: &Vec<_>| {
         only.get(only.partition_point(|it| finest_of(it) < first)).is_some_and(|it| finest_of(it) <= last)
     };
-    first <= last && want.only.as_ref().is_none_or(has_some)
+    first <= last && !(want.only_names && lane.stream == 0) && want.only.as_ref().is_none_or(has_some)
 }
 
 /// The pieces of an account's wanted lanes, and the block below which those have every wanted leg.

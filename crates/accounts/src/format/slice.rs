@@ -15,6 +15,7 @@ pub struct Slice {
     /// Each has a [`Piece`]'s number, a list's block, a length, and so many bytes.
     pieces: Bytes,
     end: Height,
+    has_all_tokens: bool,
 }
 
 /// What some bytes of a slice are.
@@ -39,7 +40,17 @@ impl Slice {
             [block, bytes.len() as u64].into_iter().for_each(|it| varint::put(it, &mut out));
             out.extend_from_slice(bytes);
         }
-        Self { pieces: out.into(), end }
+        Self { pieces: out.into(), end, has_all_tokens: true }
+    }
+
+    pub(super) fn of_some_tokens(self) -> Self {
+        Self { has_all_tokens: false, ..self }
+    }
+
+    /// Whether it may be visited for a wider range of tokens than it was read for. Only a busy account's may not, and that has
+    /// a slice even if none of its wanted tokens has a leg.
+    pub fn has_all_tokens(&self) -> bool {
+        self.has_all_tokens
     }
 
     /// Holds legs that were read from the events, in any order. It may be visited with any [`Want`].

@@ -30,7 +30,8 @@ pub fn by_account<K: Copy + Ord>(
 /// Such slices with only the legs of `blocks`, for when a run covers the others.
 pub fn only_in(slices: &Slices, blocks: &Spans) -> Result<Slices, ReadError> {
     let (span, detail) = (Span::new(0, Height::MAX), Detail::Legs { at_least: u64::MAX });
-    let (all, no_contracts) = (Want { span, detail, tokens: TokenRange::ALL, only: None }, Contracts::default());
+    let (all, no_contracts) =
+        (Want { span, detail, tokens: TokenRange::ALL, only: None, only_names: false }, Contracts::default());
     let mut cut = Vec::new();
     for (nth, slice) in slices {
         let mut kept = Kept { blocks, legs: Vec::new() };

@@ -52,6 +52,8 @@ pub struct Want {
     pub tokens: TokenRange,
     /// Only these of the range's tokens, in rising order.
     pub only: Option<Vec<Address>>,
+    /// Whether legs that move something may be left out.
+    pub only_names: bool,
 }
 
 pub trait Visitor {

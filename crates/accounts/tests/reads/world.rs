@@ -68,7 +68,7 @@ pub fn windows(start: u64, end: u64) -> Span {
 }
 
 pub fn all_legs(span: Span) -> Want {
-    Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None }
+    Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None, only_names: false }
 }
 
 /// Each with the place of its account, in order.

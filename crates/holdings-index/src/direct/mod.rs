@@ -11,7 +11,7 @@ mod translate;
 use crate::HoldingsError;
 use crate::cpu;
 use crate::definition::{Definition, end_of};
-use crate::order::{Detail, Extent, Focus};
+use crate::order::{Detail, Extent, Focus, Kinds};
 use crate::section::Excerpt;
 use accounts::format::{Slice, shard_of};
 use accounts::{TokenRange, Want};
@@ -133,7 +133,22 @@ impl Direct<'_> {
         Ok(all)
     }
 
-    /// The same for the span's first blocks, which it also gives. They have up to about so many `legs`, or one block's.
+    /// The same, with all later tokens too if those came with the wanted ones, as a quiet wallet's do. Gives its range as well.
+    pub async fn first_tokens(&self) -> Result<(TokenRange, Vec<Vec<Excerpt>>), HoldingsError> {
+        let (mut terms, Extent { span, tokens, .. }) = (self.terms(), self.extent);
+        let mut window = self.read(&self.wallets(&terms), span, self.detail(&terms, self.room.wallet_legs)).await?;
+        if window.want.span != span {
+            drop(window);
+            return Ok((tokens, self.excerpts().boxed().await?));
+        }
+        if window.slices.iter().all(|(.., slice)| slice.has_all_tokens()) {
+            window.want.tokens.last = TokenRange::ALL.last;
+            terms.extent.tokens = window.want.tokens;
+        }
+        Ok((window.want.tokens, self.translate(window, terms, vec![Vec::new(); self.definitions.len()]).await?))
+    }
+
+    /// [`Self::excerpts`] for the span's first blocks, which it also gives. They have up to about so many `legs`, or one block's.
     pub async fn first_legs(&self, legs: u64) -> Result<(Span, Vec<Vec<Excerpt>>), HoldingsError> {
         let mut terms = self.terms();
         let wallets = self.wallets(&terms);
@@ -183,7 +198,8 @@ impl Direct<'_> {
 
     /// The first blocks of `span` whose legs fit the memory.
     async fn read(&self, wallets: &[Address], span: Span, detail: accounts::Detail) -> Result<Window, HoldingsError> {
-        let mut want = Want { span, detail, tokens: self.extent.tokens, only: self.focus.only.clone() };
+        let (only, only_names) = (self.focus.only.clone(), self.focus.kinds == Kinds::COUNTS);
+        let mut want = Want { span, detail, tokens: self.extent.tokens, only, only_names };
         let mut turn = None;
         loop {
             match self.try_read(wallets, &want, &mut turn).await? {

@@ -72,7 +72,13 @@ impl<F: FnMut(&Leg)> Visitor for Each<F> {
 
 impl Legs {
     pub fn new(family: Family, span: Span) -> Self {
-        let want = Want { span, detail: Detail::Legs { at_least: u64::MAX }, tokens: TokenRange::ALL, only: None };
+        let want = Want {
+            span,
+            detail: Detail::Legs { at_least: u64::MAX },
+            tokens: TokenRange::ALL,
+            only: None,
+            only_names: false,
+        };
         Self { family, want, by_wallet: HashMap::default(), contracts: Contracts::default() }
     }
 

@@ -257,7 +257,7 @@ impl Sums {
             return Ok((!span.is_empty()).then_some(span));
         }
         let detail = accounts::Detail::Legs { at_least: self.config.leaf_legs as u64 };
-        let want = Want { span, detail, tokens: TokenRange::ALL, only: None };
+        let want = Want { span, detail, tokens: TokenRange::ALL, only: None, only_names: false };
         Ok(Some(self.accounts.read(view, Family::Balances, &member.apart, want).await?.want.span))
     }
 

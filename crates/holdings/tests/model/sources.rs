@@ -1,14 +1,16 @@
 //! The same answers from whatever the index has: no runs, some, merged ones, and funds' stored sums or none.
 
+use crate::cases::{ONE, STRANGER, TWO, event, owns, transfer};
 use crate::naive::{self, Naive};
 use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, holdings_of, memory, ready};
 use accounts::Family;
-use corvid::{Address, Span};
+use corvid::{Address, Span, U256};
 use holdings::{Cursor, HoldingsError, Subject};
 use ledger::{Command, FundsVersion, Ownership};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The fund "giant" has every wallet that was sampled. A third of them join, and a third leave.
 pub fn import_giant(trial: &Trial) -> Vec<Ownership> {
@@ -195,5 +197,42 @@ async fn a_fund_that_is_removed_and_comes_back_is_right_in_every_version() {
         trial.check().await;
         trial.revert();
         trial.check().await;
+    }
+}
+
+/// It has 30,000 legs in 4,096 tokens, so a run keeps it in several ranges of tokens, with saved sums.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_of_a_busy_wallet_reads_only_its_tokens_and_all_its_answers_equal_the_model() {
+    let pay = |nth: u64| {
+        // The lowest ranges have no token, and the highest has the only events that nothing explains.
+        let token = Address::right_padding_from(&(0x4000 + (nth % 4096) as u16 * 12).to_be_bytes());
+        let (sender, recipient) = if nth.is_multiple_of(3) { (ONE, STRANGER) } else { (STRANGER, ONE) };
+        transfer(nth / 50, token, sender, recipient, U256::from(nth) << 200)
+    };
+    let odd = (0..6).map(|nth| event(nth * 100, Address::repeat_byte(0xff), STRANGER, ONE, "0x01".into()));
+    let world = World::of_layout(2, &String::from_iter((0..30_000).map(pay).chain(odd)), false, Layout::Patient).await;
+    let mut trial = Trial::of_world(world, 2);
+    trial.world.backfill(10).await;
+    trial.world.index(&[Span::new(0, 640)], |_| ()).await;
+    let (node, wallet, as_of) =
+        (trial.world.nodes[0].clone(), Subject::Wallet(ONE), trial.world.as_of(590, FundsVersion(0)));
+    holdings_of(&node, &as_of, &Subject::Wallet(TWO)).await;
+
+    let bytes = || trial.world.store.bytes_read.swap(0, Relaxed);
+    let page =
+        async || node.holdings_page(&as_of, &Cursor::first_of_holdings(&as_of, wallet.clone()), 10).await.unwrap();
+    page().await;
+    bytes();
+    assert_eq!(page().await.holdings.len(), 10);
+    let of_page = bytes();
+    assert_eq!(node.holdings(&as_of, &wallet).await.unwrap().warnings.unexplained.wallet_events, 6);
+    let of_all = bytes();
+    assert_eq!(node.wallets_warnings(&as_of, &wallet).await.unwrap().unexplained.wallet_events, 6);
+    let of_warnings = bytes();
+    assert!(of_page * 2 < of_all && of_warnings * 20 < of_all, "{of_page} and {of_warnings} of {of_all} bytes");
+
+    let (stakes, transfers) = ([owns(ONE, 0, None)], naive::transfers(&trial.world.blocks));
+    for first in [0, 500] {
+        trial.check_period(&node, &as_of, &wallet, &Naive::new(&stakes, &transfers), first).await;
     }
 }

@@ -35,12 +35,11 @@ const STORE: Roles = Roles { ledger: false, worker: false, store: true, query: f
 pub struct CountingStore {
     store: Arc<MemoryStore>,
     pub reads: AtomicUsize,
+    pub bytes_read: AtomicUsize,
     pub files_read: parking_lot::Mutex<std::collections::BTreeSet<ledger::FileId>>,
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
     pub waiting: AtomicUsize,
-    /// Whether the next write panics.
-    pub panics: std::sync::atomic::AtomicBool,
     /// With it, each file is listed on three of its nodes at random.
     scatters_over: Option<Arc<LocalLedger>>,
 }
@@ -48,7 +47,6 @@ pub struct CountingStore {
 #[async_trait]
 impl Store for CountingStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        assert!(!self.panics.swap(false, Ordering::Relaxed), "the test has this write panic");
         let mut files = self.store.put(files, priority).await?;
         if let Some(ledger) = &self.scatters_over {
             let view = ledger.view();
@@ -67,6 +65,7 @@ impl Store for CountingStore {
         drop(self.gate.read().await);
         self.waiting.fetch_sub(1, Ordering::Relaxed);
         self.reads.fetch_add(1, Ordering::Relaxed);
+        self.bytes_read.fetch_add((range.end - range.start) as usize, Ordering::Relaxed);
         self.files_read.lock().insert(file.id);
         self.store.read(file, range).await
     }
@@ -197,10 +196,10 @@ impl World {
         let store = Arc::new(CountingStore {
             store: MemoryStore::new(ledger.clone()),
             reads: AtomicUsize::new(0),
+            bytes_read: AtomicUsize::new(0),
             files_read: Default::default(),
             gate: Default::default(),
             waiting: Default::default(),
-            panics: Default::default(),
             scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
         let credentials = net::testing::credentials();
@@ -294,7 +293,7 @@ impl World {
         let decoders = [Decoder::of(&view.decoders, view.decoders.active).unwrap()];
         let mut sealer = Sealer::new(&decoders, 0);
         for block in &self.blocks[span.start as usize..span.end as usize] {
-            sealer.push(&block.clone().verify().unwrap()).unwrap();
+            sealer.push(block.clone().verify().unwrap()).unwrap();
         }
         sealer.finish(&[]).unwrap()
     }

@@ -43,13 +43,28 @@ fn a_question_reads_a_small_part_of_a_busy_account() {
     let (run, account) = (Run::build(&chain, &[0], Family::Balances, 0), chain.accounts[0]);
     let legs = legs_of(&chain.segments[0].pages, Family::Balances);
     let legs = Vec::from_iter(legs.iter().filter(|it| it.0 == account).map(|it| it.1));
-    let net = Want { span: Span::new(0, BLOCKS), detail: Detail::Net, tokens: TokenRange::ALL, only: None };
+    let net = Want {
+        span: Span::new(0, BLOCKS),
+        detail: Detail::Net,
+        tokens: TokenRange::ALL,
+        only: None,
+        only_names: false,
+    };
     let (middle, all) = (Span::new(5001, BLOCKS - 5000), Detail::Legs { at_least: u64::MAX });
     let last = chain.tokens[1..].iter().copied().max_by_key(|it| it[0].abs_diff(chain.tokens[0][0])).unwrap();
     for (want, percent) in [
         (net.clone(), 25),
         (Want { span: middle, ..net.clone() }, 50),
-        (Want { span: middle, detail: Detail::Totals, tokens: TokenRange::WITHOUT_ITEMS, only: None }, 50),
+        (
+            Want {
+                span: middle,
+                detail: Detail::Totals,
+                tokens: TokenRange::WITHOUT_ITEMS,
+                only: None,
+                only_names: false,
+            },
+            50,
+        ),
         (Want { span: middle, detail: Detail::Legs { at_least: 100 }, ..net.clone() }, 10),
         (Want { detail: all, only: Some(vec![last]), ..net.clone() }, 10),
     ] {

@@ -164,7 +164,7 @@ impl Chain {
             only.dedup();
             only
         });
-        Want { span, detail, tokens: TokenRange { first, last, has_items }, only }
+        Want { span, detail, tokens: TokenRange { first, last, has_items }, only, only_names: false }
     }
 }
 
