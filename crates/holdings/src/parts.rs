@@ -29,8 +29,8 @@ const GIANT_BYTES: usize = 32 << 20;
 const GIANT_SHARDS_AT_ONCE: usize = 3;
 static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
 
-/// A later page's range of tokens is at most this many times those that it has read.
-const RANGE_GROWTH: usize = 4;
+/// Unless its rows tell better, a page's next range of tokens is about this many times those that it has read.
+const RANGE_GROWTH: usize = 2;
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;
@@ -304,7 +304,8 @@ impl Asked {
             // The rows so far tell how many more ranges are needed, unless the page began at the end of its first.
             let read = usize::from(next - start);
             let needed = ((limit + 1 - rows.len()) * read * 3 / 2).checked_div(rows.len()).unwrap_or(usize::MAX);
-            let more = if first == Asset::default() { needed } else { needed.min(read * RANGE_GROWTH) };
+            let more =
+                if first == Asset::default() && !rows.is_empty() { needed } else { needed.min(read * RANGE_GROWTH) };
             let last = next + more.min(usize::from(TokenRange::ALL.last - next)) as u8;
             shard = TokenRange { first: next, last, ..shard };
         }

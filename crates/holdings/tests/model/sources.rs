@@ -204,8 +204,8 @@ async fn a_fund_that_is_removed_and_comes_back_is_right_in_every_version() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_page_of_a_busy_wallet_reads_only_its_tokens_and_all_its_answers_equal_the_model() {
     let pay = |nth: u64| {
-        // The lowest ranges have no token, and the highest has the only events that nothing explains.
-        let token = Address::right_padding_from(&(0x4000 + (nth % 4096) as u16 * 12).to_be_bytes());
+        // The lowest range has no token, and the highest has the only events that nothing explains.
+        let token = Address::right_padding_from(&(0x0400 + (nth % 4096) as u16 * 15).to_be_bytes());
         let (sender, recipient) = if nth.is_multiple_of(3) { (ONE, STRANGER) } else { (STRANGER, ONE) };
         transfer(nth / 50, token, sender, recipient, U256::from(nth) << 200)
     };
