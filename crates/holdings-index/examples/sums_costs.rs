@@ -60,6 +60,7 @@ async fn legs_of(world: &World, wallets: &[Address]) -> u64 {
     let (view, mut count) = (world.view(), Count(0));
     for family in view.families().into_keys() {
         let want = Want {
+            only_names: false,
             span: Span::new(0, world.end()),
             detail: accounts::Detail::Totals,
             tokens: TokenRange::ALL,
