@@ -84,6 +84,7 @@ found it, its cause, the fix and the wrong guesses.
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
+- [fund-sums](fund-sums.md): large funds' sums from the index by account, and why sealing no longer writes them
 - [answers-from-accounts](answers-from-accounts.md): a fund's postings from its wallets' legs, work that questions share, and pages that cost by their rows
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions

@@ -1,5 +1,7 @@
 # The holdings index
 
+Since the index by account, funds have no segment files, rollups or patches: see [fund-sums](fund-sums.md).
+
 *Partly reversed: [imports-and-recounts](imports-and-recounts.md) replaced the patch on each fold, and with the [locator](locator.md) a new fund or a stray wallet needs no scan of history.*
 
 **Problem.** A fund's balances at any of 45M blocks, in about 10 ms, when a fund has from one to 50,000 wallets that
