@@ -2,7 +2,7 @@
 
 ## The problem
 
-With an [index by account](account-runs.md), a fund is the sum of its wallets. That costs 50 to 200 ns for each of their legs, so a fund of 200 dense
+With an [index by account](account-runs.md), a fund is the sum of its wallets. That costs about 300 ns for each of their legs, so a fund of 200 dense
 wallets takes over 30 CPU-ms, and one of 1,400 takes 300. The aim is 2 for an ordinary fund, and 50 ms for the first page of the largest, at any block.
 
 0.6.0 wrote every fund's postings while sealing, and added rollups, patches, tiles and strips to cope with imports. The question was what should take their place.
@@ -61,7 +61,8 @@ CPU-ms of net balances, on the files' holder, without the request:
 
 The study drew the line at 32 wallets. At 16 a direct sum already takes the 2 ms that an ordinary fund may, and the lower line adds 8% to the legs that are stored. So it is 16.
 
-A direct sum costs a third to a half of a build. So a question does not wait for a job that is under way: that would save a part of the CPU, and cost it up to a second.
+At 600 legs a wallet, a direct sum takes 250 to 360 ns a leg, or about two thirds of a build. A question does not wait for a job that is under way. Waiting would save that CPU when all funds
+are asked at the end of a backfill, and add up to a second to those questions. It has not been tried.
 
 ## Designs that were weighed, and not built
 
