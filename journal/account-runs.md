@@ -77,3 +77,13 @@ These figures are from a model of the rule in which a merge takes no time. The t
 | **8 times, or 3 once there are 20 runs** | 15 | 21 | 7.6 |
 
 A growth of 3 is as good at the tip, but it would merge the runs that a large backfill leaves a second time.
+
+## First measurements
+
+These are from debug builds on a busy machine, so only the ratios say much.
+
+| | |
+|---|---|
+| 8M events on two workers, by `ingest`'s example `pipeline`, twice | Backfill took 21.2 s, and its last runs 1.3 to 1.6 s more. Building the index again from the stored events took 9.7 to 9.9 s |
+| A demo of 12 nodes on five cores, with 4M events, once | History was covered 1.5 s after W had reached its end |
+| Its next 14 checkpoints, of 12,800 events each | `status` showed unindexed events for 107 to 270 ms after each |

@@ -87,7 +87,9 @@ impl<'a> Reader<'a> {
         let remote = Remote::open(self, self.segment.records, Content::Records).await?;
         let pages = remote.directory().pages_in(span);
         let file = remote.pages(pages.clone(), &records::COLUMNS).await?;
-        let mut records = blocking(move || records::read(&file, pages)).await?;
+        // The tip asks for so few, and it must use no other thread in the deterministic simulation.
+        let (is_short, read) = (span.len() <= corvid::CHECKPOINT_INTERVAL, move || records::read(&file, pages));
+        let mut records = if is_short { read() } else { blocking(read).await }?;
         records.retain(|record| span.contains(record.header.height));
         Ok(records)
     }
