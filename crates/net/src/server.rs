@@ -44,17 +44,29 @@ pub struct Routes {
 struct Route {
     handler: Handler,
     pulses: bool,
-    /// Any of these answers it. They get new connections in turn.
-    runtimes: Vec<Handle>,
-    turn: AtomicUsize,
+    place: Place,
 }
 
-impl Route {
-    /// The runtime that a connection must move to for this route, unless it is on one of them.
-    fn elsewhere(&self) -> Option<&Handle> {
-        let here = Handle::current().id();
-        let is_elsewhere = self.runtimes.iter().all(|runtime| runtime.id() != here);
-        is_elsewhere.then(|| &self.runtimes[self.turn.fetch_add(1, Relaxed) % self.runtimes.len()])
+/// Where a route is answered.
+enum Place {
+    /// On any of these. They get new connections in turn.
+    Runtimes(Vec<Handle>, AtomicUsize),
+    /// On a thread of this name, which has no other connection.
+    OwnThread(&'static str),
+}
+
+impl Place {
+    /// The runtime that a connection must move to, if any, and the thread that is started for that.
+    fn next_home(&self, has_own_thread: bool) -> io::Result<Option<(Handle, Option<Threads>)>> {
+        Ok(match self {
+            Self::Runtimes(all, _) if all.iter().any(|runtime| runtime.id() == Handle::current().id()) => None,
+            Self::Runtimes(all, turn) => Some((all[turn.fetch_add(1, Relaxed) % all.len()].clone(), None)),
+            Self::OwnThread(_) if has_own_thread => None,
+            Self::OwnThread(name) => {
+                let thread = Threads::new(name, 1, || {})?;
+                Some((thread.handles().remove(0), Some(thread)))
+            }
+        })
     }
 }
 
@@ -82,6 +94,17 @@ impl Routes {
         F: Future<Output = C::Reply> + Send + 'static,
     {
         self.add(false, move |call: C, _| single(handler(call)));
+    }
+
+    /// For a handler that waits for a disk. Each connection that calls it gets a `thread` of its own, so a call wakes no
+    /// second one, and holds up no other call. Its callers must keep their connections few.
+    pub fn handle_blocking<C: Call>(
+        &mut self,
+        thread: &'static str,
+        handler: impl Fn(C) -> C::Reply + Send + Sync + 'static,
+    ) {
+        self.add(false, move |call: C, _| stream::iter([frame(Kind::Reply, &handler(call))]).boxed());
+        self.routes.get_mut(C::NAME).expect("it was just added").place = Place::OwnThread(thread);
     }
 
     /// Like [`Routes::handle`], with an upload, which may be empty. The caller sees a [`crate::Pulse`] until the reply.
@@ -129,7 +152,7 @@ impl Routes {
     fn add<C: Call>(&mut self, pulses: bool, handler: impl Fn(C, Upload) -> Replies + Send + Sync + 'static) {
         let handler: Handler = Box::new(move |bytes, upload| Ok(handler(postcard::from_bytes(bytes)?, upload)));
         let runtimes = self.runtimes.clone().unwrap_or_else(|| vec![Handle::current()]);
-        let route = Route { handler, pulses, runtimes, turn: AtomicUsize::new(0) };
+        let route = Route { handler, pulses, place: Place::Runtimes(runtimes, AtomicUsize::new(0)) };
         assert!(self.routes.insert(C::NAME, route).is_none(), "two routes are named {}", C::NAME);
     }
 }
@@ -161,19 +184,27 @@ impl Serving {
         let (caller, request) = (peer_name(connection.get_ref().1), next_request(&mut connection).await?);
         match caller.unwrap_or_default() {
             caller if self.revoked.has(&caller) => Frame::refusal(REVOKED.into()).send(&mut connection).await,
-            caller => self.serve(caller.into(), connection, request).await,
+            caller => self.serve(caller.into(), connection, request, None).await,
         }
     }
 
     /// Answers `request` and those that follow it, until one is for another runtime or the `caller` is revoked.
-    fn serve(self: Arc<Self>, caller: Arc<str>, mut connection: TlsStream<Socket>, mut request: Vec<u8>) -> Task {
+    fn serve(
+        self: Arc<Self>,
+        caller: Arc<str>,
+        mut connection: TlsStream<Socket>,
+        mut request: Vec<u8>,
+        own_thread: Option<Threads>,
+    ) -> Task {
         Box::pin(async move {
             let answering = async {
                 loop {
                     let (name, ..) = parse(&request)?;
-                    if let Some(runtime) = self.routes.get(name).and_then(Route::elsewhere) {
-                        wire::move_to(&mut connection.get_mut().0.stream, runtime)?;
-                        self.tasks.spawn(runtime, self.clone().serve(caller.clone(), connection, request));
+                    if let Some(route) = self.routes.get(name)
+                        && let Some((runtime, thread)) = route.place.next_home(own_thread.is_some())?
+                    {
+                        wire::move_to(&mut connection.get_mut().0.stream, &runtime)?;
+                        self.tasks.spawn(&runtime, self.clone().serve(caller.clone(), connection, request, thread));
                         return Ok(());
                     }
                     self.answer(&mut connection, request).await?;

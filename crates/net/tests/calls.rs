@@ -232,6 +232,27 @@ async fn a_call_is_answered_while_the_threads_of_another_route_are_held() {
 }
 
 #[tokio::test]
+async fn blocking_calls_hold_up_no_other_and_their_threads_end_when_their_connections_leave() {
+    thread_local!(static ALIVE: std::cell::OnceCell<mpsc::UnboundedSender<()>> = Default::default());
+    let (mut routes, barrier, (alive, mut ended)) = (doubler(), std::sync::Barrier::new(3), mpsc::unbounded_channel());
+    let watched = alive.downgrade();
+    routes.handle_blocking("held", move |Other| {
+        ALIVE.with(|own| _ = own.set(watched.upgrade().unwrap()));
+        barrier.wait().is_leader().into()
+    });
+    let (peers, address) = testing::pair(routes).await;
+    for _ in 0..2 {
+        let replies = futures::future::try_join_all([&Other; 3].map(|call| peers.call(&address, call, PATIENCE)));
+        assert_eq!(replies.await.unwrap().iter().sum::<u64>(), 1);
+        assert_eq!(alive.strong_count(), 4, "each connection keeps its thread");
+    }
+    let replies = futures::future::try_join_all([&Double(4); 3].map(|call| peers.call(&address, call, PATIENCE)));
+    assert_eq!(replies.await, Ok(vec![8; 3]));
+    drop(alive);
+    assert_eq!(tokio::time::timeout(PATIENCE, ended.recv()).await, Ok(None));
+}
+
+#[tokio::test]
 async fn a_silent_peer_times_out() {
     let (_listener, address) = testing::listener().await;
     let reply = Peers::new(&testing::credentials()).unwrap().call(&address, &Other, Duration::from_millis(50)).await;

@@ -119,8 +119,7 @@ impl Call for IsFull {
 impl QueryLog {
     pub(crate) fn serve(self: &Arc<Self>, routes: &mut Routes) {
         let log = self.clone();
-        let append = move |append: Append| log.links.spool.clone().run(move |spool| spool.append(&append));
-        routes.on(&self.links.thread, |routes| routes.handle(append));
+        routes.handle_blocking("query-log", move |append| log.links.spool.run_here(|spool| spool.append(&append)));
         let log = self.clone();
         routes.handle(move |Seal| {
             join_all(log.writers.each_ref().map(|writer| writer.seal())).map(|all| all.into_iter().flatten().collect())

@@ -17,7 +17,7 @@ pub(crate) struct Links {
     pub peers: Peers,
     /// The node's runtime.
     pub home: Handle,
-    /// It sends lines and takes those of other nodes. On the node's runtime each step would wake a second thread.
+    /// It sends lines. On the node's runtime each step would wake a second thread.
     pub thread: Threads,
     pub spool: Arc<Spool>,
     pub upkeep: Upkeep,

@@ -145,17 +145,22 @@ impl Spool {
         self: Arc<Self>,
         job: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
-        if self.stall() >= self.timeout {
-            return Err(io::Error::other("the disk hangs").into());
-        }
-        store::blocking(move || {
-            let began = Instant::now();
-            self.jobs.lock().push(began);
-            let result = job(&self);
-            self.jobs.lock().extract_if(.., |job| *job == began).next();
-            result
-        })
-        .await
+        self.check_hang()?;
+        store::blocking(move || self.run_here(job)).await
+    }
+
+    /// The same on the caller's thread.
+    pub fn run_here<T, E: From<io::Error>>(&self, job: impl FnOnce(&Self) -> Result<T, E>) -> Result<T, E> {
+        self.check_hang()?;
+        let began = Instant::now();
+        self.jobs.lock().push(began);
+        let result = job(self);
+        self.jobs.lock().extract_if(.., |job| *job == began).next();
+        result
+    }
+
+    fn check_hang(&self) -> io::Result<()> {
+        if self.stall() >= self.timeout { Err(io::Error::other("the disk hangs")) } else { Ok(()) }
     }
 
     /// How long the oldest job that is under way has taken so far. This does not block.
