@@ -3,7 +3,7 @@
 use crate::distributed::{Cluster, RunTask};
 use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
 use crate::tables::holders::Holders;
-use crate::threads::{HomeStore, Threads};
+use crate::threads::{HomeStore, Threads, run_on};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot, distributed};
 use admission::{Account, Budget, Limits, Turns};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
@@ -239,7 +239,7 @@ impl Engine {
         self.session_with(view, text, ask, user, extra).await?.run(text, Vec::new()).await
     }
 
-    /// [`Engine::sql`] and then [`Answer::json`]. A small question is planned, run and written without a change of thread.
+    /// [`Engine::sql`] and then [`Answer::json`]. A quick question changes threads once, and a small look-up never.
     pub async fn json(
         self: &Arc<Self>,
         view: View,
@@ -249,11 +249,12 @@ impl Engine {
         extra: Vec<Extra>,
     ) -> Result<(crate::Stamp, Vec<u8>), QueryError> {
         let session = self.session_with(view, &text, ask, user, extra).await?;
+        let is_known = session.knows(&text);
         let answering = async move {
             let answer = session.run(crate::Sql::Text(text), Vec::new()).await?;
             Ok((answer.bound, answer.json().await?))
         };
-        crate::threads::run_on(&self.quick.threads.handle, answering).await
+        if is_known { Box::pin(answering).await } else { run_on(&self.quick.threads.handle, answering).await }
     }
 
     async fn session_with(

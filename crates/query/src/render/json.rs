@@ -24,7 +24,8 @@ impl Answer {
             columns: Vec<&'a str>,
             types: Vec<&'a str>,
         }
-        run_within(&self.threads.clone(), async move {
+        let threads = if self.is_small { tokio::runtime::Handle::current() } else { self.threads.clone() };
+        run_within(&threads, async move {
             let (columns, types) =
                 self.columns.fields().iter().map(|field| (&**field.name(), type_name(field.data_type()))).unzip();
             let (mut out, mut memory) = (Vec::new(), self.memory.hold(0));

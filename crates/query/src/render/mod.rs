@@ -27,6 +27,8 @@ pub struct Answer {
     /// Only a file waits for it.
     pub(crate) ending: BoxFuture<'static, Result<Ending, QueryError>>,
     pub(crate) threads: tokio::runtime::Handle,
+    /// Whether it has so few rows that its JSON is written on the caller's thread.
+    pub(crate) is_small: bool,
     pub(crate) json_bytes: usize,
     pub(crate) memory: admission::Account,
 }

@@ -5,7 +5,7 @@
 //! checked, and the scan is planned, for each statement anew.
 //!
 //! If a look-up names one address or hash, and only to ask which columns equal it, then no step of planning can tell one
-//! such value from another. So its plan serves for all of them.
+//! such value from another. So its plan serves for all of them. Nor can the parser, so such a text is parsed only once.
 
 use crate::{Param, Zone, tables::Tables};
 use alloy_primitives::hex;
@@ -24,6 +24,8 @@ const MAX_PLANS: usize = 512;
 /// The most nodes in a look-up's syntax tree, and the most bytes in its text or in one parameter.
 const MAX_NODES: usize = 100;
 const MAX_BYTES: usize = 2000;
+/// The plan of a look-up with no more nodes is shallow enough for any thread's stack.
+const FEW_NODES: usize = 32;
 
 #[derive(PartialEq, Eq, Hash)]
 struct Key {
@@ -34,8 +36,10 @@ struct Key {
     zone: String,
 }
 
+#[derive(Clone)]
 pub(super) struct LookUp {
-    key: Key,
+    key: Arc<Key>,
+    pub is_shallow: bool,
     /// The address or hash, if it names one, and the columns that are compared with it.
     value: Vec<u8>,
     columns: Vec<String>,
@@ -104,8 +108,33 @@ impl LookUp {
         let (columns, mut values): (Vec<_>, Vec<_>) = found.into_iter().unzip();
         values.dedup();
         let names_another = left.iter().any(|it| matches!(it, Param::Text(text) if text.contains(['x', 'X'])));
-        let key = Key { statement, params: left, zone: zone.name().to_string() };
-        (values.len() <= 1 && !names_another).then(|| Self { key, value: values.concat(), columns })
+        let (key, is_shallow) = (Key { statement, params: left, zone: zone.name().to_string() }, nodes <= FEW_NODES);
+        (values.len() <= 1 && !names_another).then(|| Self {
+            key: key.into(),
+            is_shallow,
+            value: values.concat(),
+            columns,
+        })
+    }
+}
+
+/// A text without the address or hash that it quotes.
+#[derive(PartialEq, Eq, Hash)]
+struct Form {
+    unquoted: Vec<String>,
+    value_bytes: usize,
+    zone: String,
+}
+
+impl Form {
+    /// It comes with that value. `None` if anything else stands between two quotes.
+    fn of(text: &str, zone: &Zone) -> Option<(Self, Vec<u8>)> {
+        let pieces = Vec::from_iter((text.len() <= MAX_BYTES).then_some(text)?.split('\''));
+        let mut quoted = pieces.iter().skip(1).step_by(2);
+        (pieces.len() % 2 == 1 && quoted.clone().all(|it| *it == pieces[1])).then_some(())?;
+        let value = quoted.next().map_or(Some(Vec::new()), |it| address_or_hash(it))?;
+        let unquoted = pieces.into_iter().step_by(2).map(String::from).collect();
+        Some((Self { unquoted, value_bytes: value.len(), zone: zone.name().to_string() }, value))
     }
 }
 
@@ -147,17 +176,35 @@ struct Entry {
     pushed: Option<Vec<TableProviderFilterPushDown>>,
 }
 
-pub(crate) struct PlanCache(Cache<Key, Entry>);
+pub(crate) struct PlanCache {
+    plans: Cache<Arc<Key>, Entry>,
+    texts: Cache<Form, LookUp>,
+}
 
 impl Default for PlanCache {
     fn default() -> Self {
-        Self(Cache::new(MAX_PLANS))
+        Self { plans: Cache::new(MAX_PLANS), texts: Cache::new(MAX_PLANS) }
     }
 }
 
 impl PlanCache {
+    /// Remembers what `text` is without parameters, unless one of its quotes is of no literal, as in a comment.
+    pub(super) fn insert_text(&self, text: &str, zone: &Zone, look_up: &LookUp) {
+        if let Some((form, value)) = Form::of(text, zone)
+            && (value, form.unquoted.len() - 1) == (look_up.value.clone(), look_up.columns.len())
+        {
+            self.texts.insert(form, look_up.clone());
+        }
+    }
+
+    /// What [`LookUp::of`] would make of `text` without parameters, if one of its form has been parsed.
+    pub(super) fn of_text(&self, text: &str, zone: &Zone) -> Option<LookUp> {
+        let (form, value) = Form::of(text, zone)?;
+        Some(LookUp { value, ..self.texts.get(&form)? })
+    }
+
     /// Keeps the plans, unless they show that the statement was no look-up after all.
-    pub(super) fn insert(&self, LookUp { key, value, columns }: LookUp, mut plans: Cached) -> Option<()> {
+    pub(super) fn insert(&self, LookUp { key, value, columns, .. }: LookUp, mut plans: Cached) -> Option<()> {
         let forks = |plan: &LogicalPlan| plan.exists(|step| Ok(step.inputs().len() > 1)).ok();
         (!forks(&plans.written)? && !forks(&plans.optimized)?).then_some(())?;
         let pushed = scan_of(&plans.optimized).and_then(pushed);
@@ -170,12 +217,12 @@ impl PlanCache {
         }
         // Each use of the value must be a constant that can be replaced.
         let (_, uses) = replaced(plans.written.clone(), &value, &value)?;
-        (uses == columns.len()).then(|| self.0.insert(key, Entry { plans: Arc::new(plans), value, pushed }))
+        (uses == columns.len()).then(|| self.plans.insert(key, Entry { plans: Arc::new(plans), value, pushed }))
     }
 
     /// What is kept for `look_up`, and its own optimised plan over `tables`.
     pub(super) fn get(&self, look_up: &LookUp, tables: &Tables) -> Option<(Arc<Cached>, LogicalPlan)> {
-        let entry = self.0.get(&look_up.key)?;
+        let entry = self.plans.get(&look_up.key)?;
         let (mut plan, _) = replaced(entry.plans.optimized.clone(), &entry.value, &look_up.value)?;
         if let Some(scan) = scan_of(&entry.plans.written) {
             let name = scan.table_name.table();

@@ -30,6 +30,8 @@ pub(super) struct Planned {
     pub is_explained: bool,
     /// Whether the cache has it. Its work then follows the rows that it reads, and no step computes for long without yielding.
     pub is_look_up: bool,
+    /// Whether it is a look-up that any thread's stack has room for.
+    pub is_shallow: bool,
     /// Whether it reads the clock or the open gaps.
     pub reads_present: bool,
     /// Whether later blocks cannot change what it reads of the chain.
@@ -46,8 +48,19 @@ impl Planned {
     ) -> Result<Self, QueryError> {
         let physical = state.query_planner().create_physical_plan(&finished(&logical)?, state).await?;
         let columns = shown(&numerics::results(&logical));
-        let (is_explained, is_look_up, reads_present, is_final) = Default::default();
-        Ok(Self { written, logical, physical, columns, is_explained, is_look_up, reads_present, is_final, memory })
+        let (is_explained, is_look_up, is_shallow, reads_present, is_final) = Default::default();
+        Ok(Self {
+            written,
+            logical,
+            physical,
+            columns,
+            is_explained,
+            is_look_up,
+            is_shallow,
+            reads_present,
+            is_final,
+            memory,
+        })
     }
 }
 
@@ -107,31 +120,49 @@ impl Session {
         Ok(plan)
     }
 
+    /// Whether `text` is a look-up that is likely to be planned in the caller's task.
+    pub(crate) fn knows(&self, text: &str) -> bool {
+        self.engine.plans.of_text(text, &self.zone).is_some_and(|it| it.is_shallow)
+    }
+
+    /// What `sql` is, as far as that is told without parsing.
+    fn look_up(&self, sql: &mut Sql, params: &[Param]) -> Option<LookUp> {
+        match sql {
+            _ if self.hex_is_text => None,
+            Sql::Parsed(statement) => LookUp::of(statement, params, &self.zone),
+            Sql::Text(text) => self.engine.plans.of_text(text, &self.zone).filter(|_| params.is_empty()),
+        }
+    }
+
     /// Waits for a turn and plans in it. Only a look-up whose plan is kept is planned in the caller's task.
-    pub(super) async fn plan(self, sql: Sql, params: Vec<Param>) -> Result<(Turn, Planned), QueryError> {
+    pub(super) async fn plan(self, mut sql: Sql, params: Vec<Param>) -> Result<(Turn, Planned), QueryError> {
         let turn = self.engine.quick.turns.admit(&self.tables.user.name).await?;
+        let (mut look_up, quick) = (self.look_up(&mut sql, &params), self.engine.quick.threads.handle.clone());
+        let is_shallow = look_up.as_ref().is_some_and(|it| it.is_shallow);
         run_within(
-            &self.engine.quick.threads.handle.clone(),
+            &if is_shallow { Handle::current() } else { quick.clone() },
             Box::pin(async move {
-                let mut sql = match sql {
-                    Sql::Text(ref text) if text.len() <= SHORT_TEXT_BYTES => sql.statement(&self.memory)?.0.into(),
-                    other => other,
-                };
-                let look_up = match &mut sql {
-                    Sql::Parsed(statement) if !self.hex_is_text => LookUp::of(statement, &params, &self.zone),
-                    _ => None,
-                };
+                if let (Sql::Text(text), None) = (&sql, &look_up)
+                    && text.len() <= SHORT_TEXT_BYTES
+                {
+                    let text = text.clone();
+                    sql = sql.statement(&self.memory)?.0.into();
+                    look_up = self.look_up(&mut sql, &params);
+                    if let Some(look_up) = look_up.as_ref().filter(|_| params.is_empty()) {
+                        self.engine.plans.insert_text(&text, &self.zone, look_up);
+                    }
+                }
                 if let Some((cached, logical)) = look_up.as_ref().and_then(|it| self.engine.plans.get(it, &self.tables))
                 {
                     let memory = self.memory.try_hold(cached.bytes)?;
                     let is_final = self.check_watermark(&cached.written, &self.share.state)?;
                     let planned = Planned::new(cached.written.clone(), logical, &self.share.state, memory).await?;
-                    return Ok((turn, Planned { is_look_up: true, is_final, ..planned }));
+                    return Ok((turn, Planned { is_look_up: true, is_shallow, is_final, ..planned }));
                 }
                 // The turn lasts until the planner has stopped, even if nobody waits for that.
                 let planning =
                     async move { self.plan_afresh(sql, params, look_up).await.map(|planned| (turn, planned)) };
-                run_on(&Handle::current(), preemptible(Box::pin(planning))).await
+                run_on(&quick, preemptible(Box::pin(planning))).await
             }),
         )
         .await

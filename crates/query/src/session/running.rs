@@ -18,8 +18,12 @@ use datafusion::physical_plan::{ExecutionPlan, displayable};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::Either, stream, stream::BoxStream};
 use sql::bind::names;
 use std::{sync::Arc, time::Duration};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc::Sender, watch};
 use tokio::time::{Instant, timeout_at};
+
+/// A look-up that reads no more rows, or a few located pages, runs on its caller's threads. Changing them would cost more.
+const SMALL_ROWS: u64 = 4000;
 
 type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 type Plan = Arc<dyn ExecutionPlan>;
@@ -45,6 +49,7 @@ impl Session {
             columns,
             is_explained,
             is_look_up,
+            is_shallow,
             reads_present,
             is_final,
             memory,
@@ -52,7 +57,9 @@ impl Session {
         let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
         let (session, parts) = (self.clone(), watch::Sender::new(()));
         let run = Arc::new(Run { session, supervisor: supervisor.clone(), logical, columns: columns.clone(), parts });
-        let is_wide = work(&physical) >= engine.config.wide_rows;
+        let rows = work(&physical);
+        let is_wide = rows >= engine.config.wide_rows;
+        let is_small = is_shallow && !is_wide && rows <= SMALL_ROWS;
         let class = if is_wide { &engine.wide } else { &engine.quick };
         let mut place = None;
         if is_wide {
@@ -66,8 +73,9 @@ impl Session {
         let (running, threads) = (run.running(class, turn), class.threads.handle.clone());
         // A late look-up is waiting for a busy node or archive. Beginning it again would add to their load.
         let quick_time = if is_look_up { engine.config.time_limit } else { engine.config.quick_time };
-        let batches = produce_on(&engine.quick.threads.handle, |sender| {
-            let threads = threads.clone();
+        let supervising = if is_small { Handle::current() } else { engine.quick.threads.handle.clone() };
+        let batches = produce_on(&supervising, |sender| {
+            let threads = if is_small { supervising.clone() } else { threads.clone() };
             let work = Box::pin(async move {
                 let (_memory, batches) = (memory, run.execute(physical)?);
                 match place {
@@ -86,7 +94,17 @@ impl Session {
         let bound = Stamp { certified, is_final: certified && is_final, ..self.snapshot().stamp };
         let session = self.clone();
         let ending = async move { Ending::of(bound, &written, session.snapshot(), &session.share.state).await }.boxed();
-        Ok(Answer { bound, columns, batches, findings: self.findings.clone(), ending, threads, json_bytes, memory })
+        Ok(Answer {
+            bound,
+            columns,
+            batches,
+            findings: self.findings.clone(),
+            ending,
+            threads,
+            is_small,
+            json_bytes,
+            memory,
+        })
     }
 }
 

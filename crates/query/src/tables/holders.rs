@@ -1,7 +1,8 @@
 //! Has the holders of located pages search them, so that a few rows travel, in one call to each, in place of the pages.
 
 use super::scan::{Morsel, Reading, ScanExec, Source};
-use crate::{QueryError, threads::run_on};
+use crate::QueryError;
+use crate::threads::{run_on, run_within};
 use bytes::Bytes;
 use corvid::{B256, Span};
 use datafusion::arrow::ipc::{reader::StreamReader, writer::StreamWriter};
@@ -64,7 +65,7 @@ pub(crate) struct Holders {
 }
 
 impl Holders {
-    /// Other nodes' morsels are searched on `threads`.
+    /// Other nodes' morsels are searched on `threads`, unless they are few.
     pub fn start(
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
@@ -76,11 +77,12 @@ impl Holders {
         // It sends no pulses, so that a holder whose reads hang is gone round too.
         routes.handle(move |Search { reading, items }| {
             let source = Source { store: store.clone(), view: ledger.view() };
+            let is_short = items.len() <= FEW_MORSELS;
             let serve = async move {
                 let scan = ScanExec::new(source, Arc::unwrap_or_clone(reading), std::iter::empty().collect(), 1)?;
                 search_here(Arc::new(scan), items).await
             };
-            run_on(&threads, serve).map_err(SearchError)
+            if is_short { serve.boxed() } else { run_on(&threads, serve).boxed() }.map_err(SearchError)
         });
         Arc::new(Self { remote, home: Handle::current() })
     }
@@ -100,7 +102,7 @@ impl Holders {
             search_here(scan, items).await?
         } else {
             let searching = Searching { scan, threads: Handle::current() };
-            run_on(&self.home.clone(), async move {
+            run_within(&self.home.clone(), async move {
                 let replies = store::on_holders(&self.remote, &searching.scan.source.view, &searching, items);
                 replies.try_concat().await.map_err(|error| error.0)
             })

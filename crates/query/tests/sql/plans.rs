@@ -15,6 +15,7 @@ async fn a_kept_plan_serves_other_values_bounds_and_zones_as_a_new_one_does() {
         "select count(*), sum(amount) from transfers where (sender = $1 or recipient = $1) and block <= 30".into(),
         format!("select count(*) from transfers where sender = $1 and sender = '{ALICE}'"),
         format!("select count(*) from transfers where recipient = $1 and '{ALICE}' <> recipient"),
+        r#"select count(*) as "'VALUE'" from transfers where sender = $1"#.into(),
         "select count(*) from undecoded where reason = $1".into(),
         "select fund from funds where wallet = $1".into(),
     ];
@@ -31,6 +32,7 @@ async fn a_kept_plan_serves_other_values_bounds_and_zones_as_a_new_one_does() {
         let session = cluster.engine().session(snapshot, &user(None)).in_zone(Zone::new(zone).unwrap());
         let answer = async |sql: String, params| to_json(session.run(&*sql, params).await?).await;
         for (sql, value) in cases.clone() {
+            let sql = sql.replace("VALUE", value);
             let written = sql.replace("$1", &format!("'{value}'"));
             // With a truth value in it, a statement is no look-up.
             let fresh = answer(format!("{written} and true"), Vec::new()).await;
