@@ -155,6 +155,11 @@ impl<'a> Remote<'a> {
         if self.fetch_cached(ranges) { Ok(()) } else { self.fetch(ranges).await }
     }
 
+    /// For a few scattered rows. This node's own disk begins all reads at once, and reads little more than is wanted.
+    pub async fn fetch_sparse(&mut self, ranges: &[Range<u64>]) -> Result<(), ReadError> {
+        if self.fetch_local(ranges).await { Ok(()) } else { self.fetch(ranges).await }
+    }
+
     pub fn has(&self, ranges: &[Range<u64>]) -> bool {
         self.lacking(ranges, 0).is_empty()
     }

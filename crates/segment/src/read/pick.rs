@@ -77,7 +77,7 @@ async fn candidates(
     pages: &[(usize, Amounts<'_>)],
     contracts: &Contracts,
 ) -> Result<Vec<Page>, ReadError> {
-    events.fetch_anyhow(&events.ranges(pages.iter().map(|it| it.0), &Needs::ALL.narrow_columns())).await?;
+    events.fetch_sparse(&events.ranges(pages.iter().map(|it| it.0), &Needs::ALL.narrow_columns())).await?;
     let (mut searches, mut found, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
     for &(nth, wanted) in pages {
         let read = if wanted.len() <= FEW_AMOUNTS { Outline::read_sparse } else { Outline::read };
@@ -86,13 +86,13 @@ async fn candidates(
         ranges.extend_from_slice(search.ranges());
         searches.push((nth, outline, search));
     }
-    events.fetch_anyhow(&std::mem::take(&mut ranges)).await?;
+    events.fetch_sparse(&std::mem::take(&mut ranges)).await?;
     for (nth, outline, search) in searches {
         let chunks = events.head.page(nth);
         let numbers = search.finish(&chunks, &outline)?;
         found.push_mut(outline.into_page_of(&chunks, &numbers)?).add_ranges(&chunks, &mut ranges);
     }
-    events.fetch_anyhow(&ranges).await?;
+    events.fetch_sparse(&ranges).await?;
     for (page, &(nth, _)) in found.iter_mut().zip(pages) {
         page.fill(&events.head.page(nth), contracts)?;
     }

@@ -285,7 +285,7 @@ impl<'a> Search<'a> {
 
     /// Of one page on this node's own disk, it reads little more than the bytes that are wanted.
     async fn fetch(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {
-        if pages == 1 && self.events.fetch_local(&ranges).await { Ok(()) } else { self.events.fetch(&ranges).await }
+        if pages == 1 { self.events.fetch_sparse(&ranges).await } else { self.events.fetch(&ranges).await }
     }
 
     async fn fetch_with_outcomes(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {
