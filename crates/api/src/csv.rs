@@ -43,7 +43,11 @@ impl Csv {
     fn write(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>, last: Option<&str>) {
         let start = self.out.len();
         for cell in cells {
-            self.out.extend([&csv_cell(cell.as_ref(), ',', |_| false), ","]);
+            match cell.as_ref() {
+                word if is_word(word) => self.out += word,
+                text => self.out += &csv_cell(text, ',', |_| false),
+            }
+            self.out.push(',');
         }
         match last {
             Some(last) => self.out += last,
@@ -52,6 +56,11 @@ impl Csv {
         // Readers skip an empty line.
         self.out += if self.out.len() == start { "\"\"\n" } else { "\n" };
     }
+}
+
+/// Whether [`csv_cell`] surely leaves it as it is, as it does numbers and hashes. The loop has no branch, and so uses vectors.
+fn is_word(text: &str) -> bool {
+    text.bytes().fold(true, |all, byte| all & byte.is_ascii_alphanumeric())
 }
 
 fn heading(bound: Stamp, part: &str) -> String {
