@@ -125,6 +125,7 @@ found it, its cause, the fix and the wrong guesses.
 - [cost-of-sums](cost-of-sums.md): groups by IDs and runs, packed shuffles, and why DuckDB is still ahead
 - [plan-cache](plan-cache.md): which plans can safely serve another hash
 - [fixed-cost-of-a-question](fixed-cost-of-a-question.md): fewer calls to confirm a view, and two ideas that failed
+- [fixed-cost](fixed-cost.md): look-ups without a change of thread, and why movements cannot be exported faster from pages
 - [encoded-aggregates](encoded-aggregates.md): sums on runs, IDs and 128-bit amounts
 - [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
 - [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator

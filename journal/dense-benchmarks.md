@@ -49,4 +49,4 @@ The commands were `harness wallets --seconds 3 --rates 50` and `harness backfill
 | Dense, 44 bytes an event | 936, 934, 1,040 | 876, 997, 989 |
 | `million-contracts`, 51 bytes | 666, 883, 973 | 817, 925, 913 |
 
-A transaction and the largest fund cost more in all three pairs, so the fixes may have slowed them. Backfill kept only 4 to 8 of the 32 cores busy.
+A transaction and the largest fund cost more in all three pairs, so the fixes may have slowed them. [A smaller run did not show that again](fixed-cost.md#a-regression-that-was-not-found-again). Backfill kept only 4 to 8 of the 32 cores busy.
