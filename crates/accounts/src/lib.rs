@@ -5,8 +5,6 @@
 //! The runs also list the `emitters`: what each contract's events have shown of it. The `audit` compares all that
 //! with the events.
 
-#![allow(unused)]
-
 mod amount;
 mod audit;
 pub mod emitters;
