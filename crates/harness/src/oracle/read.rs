@@ -77,6 +77,7 @@ impl Oracle {
                 progress.add(block.counts.iter().copied().map(u64::from).sum());
             })?;
             let mut oracle = tally.finish();
+            oracle.sample.drop_quiet_wallets();
             // A block's hash is known only once all before it are linked.
             oracle.marks.par_iter_mut().for_each(|(&height, mark)| mark.hash = simulator.checkpoint(height).hash.0);
             return Ok(oracle);
@@ -91,7 +92,9 @@ impl Oracle {
         pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
             blocks(heights).for_each(|(hash, block)| tally.add_block(block.header.height, hash.0, events(&block)));
         });
-        Ok(tally.finish())
+        let mut oracle = tally.finish();
+        oracle.sample.drop_quiet_wallets();
+        Ok(oracle)
     }
 }
 

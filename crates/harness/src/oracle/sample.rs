@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// A wallet with fewer legs is left out, since it would flatter a benchmark. None has too many.
+/// A drawn wallet with fewer legs is left out, since it would flatter a benchmark. None has too many.
 const LEAST_LEGS: usize = 20;
 
 /// The rows of [`crate::question::Subject::LastTransfers`].
@@ -23,7 +23,7 @@ pub(super) struct Sample {
 
 impl Sample {
     pub fn new(legs: HashMap<Address, Vec<Leg>>, transactions: HashMap<[u8; 32], Digest>) -> Self {
-        let wallets = Vec::from_iter(legs.into_iter().filter(|(_, legs)| legs.len() >= LEAST_LEGS)).into_par_iter();
+        let wallets = Vec::from_iter(legs).into_par_iter();
         Self {
             wallets: wallets.map(|(wallet, legs)| (const_hex::encode_prefixed(wallet), Wallet::new(legs))).collect(),
             transactions: transactions
@@ -31,5 +31,9 @@ impl Sample {
                 .map(|(hash, digest)| (const_hex::encode_prefixed(hash), digest))
                 .collect(),
         }
+    }
+
+    pub fn drop_quiet_wallets(&mut self) {
+        self.wallets.retain(|_, wallet| wallet.legs() >= LEAST_LEGS);
     }
 }
