@@ -52,6 +52,9 @@ canonical chain, leg by leg. Two things broke the rule that one seed gives one t
 | Virtual time runs on while another thread builds a run, and `select!` draws a random number | `Config::computes_in_place`, and `biased` |
 | The process keeps files' directories by their hashes, so a seed's second run made fewer reads, and rolled the dice less often | Each simulated world has its own hashes |
 
+The first mutation for orphans survived 120 seeds. It removed the check of a batch's last hash and the ledger's comparison, but a worker
+also drops a batch that differs from its segments' fingerprints. The mutation now removes all three.
+
 Reads and funds' sums are not in the simulation, since they call other nodes. The scenarios and the holdings' model tests have those.
 
 ## The scenarios
