@@ -56,6 +56,7 @@ pub struct Node {
     pub holdings: Arc<Holdings>,
     pub engine: Arc<query::Engine>,
     pub query_log: Arc<QueryLog>,
+    pub workpapers: workpapers::Workpapers,
     pub export_spool: Spool,
     pub admission: Admission,
     pub sign_in: crate::sign_in::Cache,
@@ -258,6 +259,7 @@ fn start(
     let (maintained, old_pieces) = (query_log.clone(), store.clone());
     tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain(old_pieces.clone())));
     Ok(Node {
+        workpapers: workpapers::Workpapers::new(ledger.clone(), store.clone()),
         ledger,
         peers,
         archive,

@@ -1,0 +1,304 @@
+//! Registers of breaks: lists, explanations and approvals. Runs are [saved](super::reconcile) by a reconciliation.
+
+use super::App;
+use super::admitting::Pass;
+use super::body::{Sender, Upload, sha256};
+use super::change::parse_id;
+use super::error::{ApiError, Result};
+use super::evidence::{Issuer, find_event};
+use super::logging::Entry;
+use super::request::{Caller, NoParams, Params};
+use crate::node::Node;
+use api::CHANGE_ID;
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use corvid::B256;
+use holdings::MAX_PAGE_ROWS;
+use ledger::{ChangeId, PeriodName, User};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+use workpapers::{Attachment, BreakId, EventId, Explanation, Filter, History, Reader, RegisterRow, Request, Row};
+
+const DEFAULT_PAGE_ROWS: usize = 1000;
+
+pub fn routes(issuer: Arc<Issuer>) -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_registers))
+        .routes(routes!(list_breaks))
+        .routes(routes!(show_break))
+        .routes(routes!(attachment))
+        .routes(routes!(explain))
+        .routes(routes!(approve))
+        .layer(Extension(issuer))
+}
+
+pub fn register_name(text: &str) -> Result<PeriodName> {
+    text.parse().map_err(|why: String| ApiError::invalid(why.replace("a period's", "a register's")))
+}
+
+fn break_id(text: &str) -> Result<BreakId> {
+    text.parse().map_err(ApiError::invalid)
+}
+
+/// A request that may add an entry, whoever has sent it.
+pub struct Addition {
+    id: Option<String>,
+    /// Of the call, and then of its body too.
+    digest: B256,
+    pub entry: Entry,
+}
+
+impl<S: Sync> FromRequestParts<S> for Addition {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        Ok(Self {
+            id: parts.headers.get(CHANGE_ID).map(|text| text.to_str().unwrap_or_default().into()),
+            digest: ledger::digest(&(parts.uri.path(), parts.uri.query())),
+            entry: parts.extensions.get::<Entry>().expect("every route is admitted").clone(),
+        })
+    }
+}
+
+impl Addition {
+    /// Nothing else tells a repeat, by a client or a proxy, from a second request with the same words.
+    pub fn id(&self) -> Result<ChangeId> {
+        parse_id(self.id.as_deref().ok_or_else(|| {
+            ApiError::invalid(
+                "send the header Change-Id, with 32 random hex digits that only repeats of this request share",
+            )
+        })?)
+    }
+
+    pub fn request(&self, author: &User, body: &impl Serialize) -> Result<Request> {
+        Ok(Request { author: author.clone(), id: self.id()?, digest: ledger::digest(&(self.digest, body)) })
+    }
+}
+
+/// The sender of a body, and its SHA-256.
+struct Author(Caller, B256);
+
+impl FromRequestParts<Arc<Node>> for Author {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self> {
+        Ok(Self(Caller::from_request_parts(parts, node).await?, B256::ZERO))
+    }
+}
+
+impl Sender for Author {
+    fn with_body(self, sha256: impl FnOnce() -> B256) -> Self {
+        Self(self.0, sha256())
+    }
+}
+
+#[derive(Serialize)]
+struct RegisterList {
+    registers: Vec<RegisterRow>,
+}
+
+/// The registers that have compared a fund which the user may see.
+#[utoipa::path(get, path = "/v1/registers", responses(
+    (status = OK, body = Object, description = "`registers`: `register`, `runs`, `last_run`, and how many breaks are `open`, \
+        `explained`, `approved` and `cleared`."),
+    ApiError,
+))]
+async fn list_registers(State(node): App, caller: Caller, _: Params<NoParams>) -> Result<Json<RegisterList>> {
+    let registers = node.workpapers.read(&caller.view, &caller.user, |reader| Ok(reader.registers())).await?;
+    Ok(Json(RegisterList { registers }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Listing {
+    register: String,
+    /// `open`, `explained`, `approved` or `cleared`.
+    #[param(value_type = Option<String>)]
+    state: Option<workpapers::State>,
+    /// Only the breaks that the last run added or reopened.
+    #[serde(default)]
+    new: bool,
+    fund: Option<String>,
+    /// The `next` of the page before. Repeat the other parameters.
+    cursor: Option<String>,
+    /// The rows in a page. 1,000 by default, and 10,000 at most.
+    limit: Option<usize>,
+}
+
+/// A page of a register's breaks, by ID.
+#[utoipa::path(get, path = "/v1/breaks", params(Listing), responses(
+    (status = OK, body = Object, description = "`last_run`, `next`, and `breaks`: `id`, `fund`, `token`, `kind`, `books`, \
+        `chain`, `difference`, `state`, `version`, `note`, `events`, `files`, `explained_by` and `approved_by` of each."),
+    ApiError,
+))]
+async fn list_breaks(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(Listing { register, state, new, fund, cursor, limit }): Params<Listing>,
+) -> Result<Response> {
+    let (register, limit) = (register_name(&register)?, limit.unwrap_or(DEFAULT_PAGE_ROWS));
+    if !(1..=MAX_PAGE_ROWS).contains(&limit) {
+        return Err(ApiError::invalid(format!("a page has 1 to {MAX_PAGE_ROWS} rows")));
+    }
+    if let Some(fund) = &fund {
+        caller.check_fund(fund)?;
+        if !caller.view.funds.has_had(fund) {
+            return Err(holdings::HoldingsError::UnknownFund {
+                name: fund.clone(),
+                version: caller.view.funds.version,
+            }
+            .into());
+        }
+    }
+    let (filter, cursor) =
+        (Filter { state, is_new: new, fund: fund.as_deref() }, cursor.map(|it| it.parse()).transpose()?);
+    let page = node.workpapers.read(&caller.view, &caller.user, |it| it.page(register, filter, cursor, limit)).await?;
+    pass.memory().try_grow(2 * page.breaks.iter().map(Row::bytes).sum::<usize>())?;
+    Ok(block_in_place(|| Json(page).into_response()))
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    row: Row,
+    history: Vec<History>,
+}
+
+/// A break, and all that has happened to it.
+#[utoipa::path(get, path = "/v1/breaks/{id}", responses(
+    (status = OK, body = Object, description = "The break, as it is listed, and its `history`: the `step`, `by` and `time` \
+        of each entry, with the break as that left it."),
+    ApiError,
+))]
+async fn show_break(
+    State(node): App,
+    caller: Caller,
+    Path(id): Path<String>,
+    _: Params<NoParams>,
+) -> Result<Json<Shown>> {
+    let id = break_id(&id)?;
+    let show = |reader: Reader| Ok(Shown { row: reader.row(id)?, history: reader.history(id)? });
+    Ok(Json(node.workpapers.read(&caller.view, &caller.user, show).await?))
+}
+
+/// The last file with this name or SHA-256 that was attached to a break.
+#[utoipa::path(get, path = "/v1/breaks/{id}/files/{name}", responses(
+    (status = OK, content_type = "application/octet-stream", description = "Its bytes."),
+    ApiError,
+))]
+async fn attachment(
+    State(node): App,
+    caller: Caller,
+    Path((id, name)): Path<(String, String)>,
+    _: Params<NoParams>,
+) -> Result<Response> {
+    let id = break_id(&id)?;
+    let file = node.workpapers.read(&caller.view, &caller.user, |reader| reader.attachment(id, &name)).await?;
+    // No browser may show it as a page of this origin.
+    let headers = [
+        (CONTENT_TYPE, "application/octet-stream"),
+        (CONTENT_DISPOSITION, "attachment"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    Ok((headers, node.workpapers.file(&caller.view, file).await?).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Seen {
+    /// The break's `version` as the user read it. The request is refused if the break has changed since.
+    version: Option<u64>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Explaining {
+    note: String,
+    /// Certified events, each as `BLOCK/TX_INDEX/EVENT_INDEX`.
+    #[serde(default)]
+    events: Vec<String>,
+    #[serde(default)]
+    #[schema(inline)]
+    files: Vec<SentFile>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SentFile {
+    name: String,
+    base64: String,
+}
+
+impl SentFile {
+    fn decode(self) -> Result<(Attachment, Bytes)> {
+        let refuse = |why| ApiError::invalid(format!("the file {:?} is not in base64: {why}", self.name));
+        let bytes = block_in_place(|| BASE64_STANDARD.decode(&self.base64)).map_err(refuse)?;
+        Ok((Attachment { name: self.name, bytes: bytes.len() as u64, sha256: sha256(&bytes) }, bytes.into()))
+    }
+}
+
+/// Explains a break, in place of any earlier explanation. It needs the header `Change-Id`.
+#[utoipa::path(post, path = "/v1/breaks/{id}/explanation", params(Seen), request_body = Explaining, responses(
+    (status = OK, body = Object, description = "The break, as it is listed."),
+    ApiError,
+))]
+async fn explain(
+    State(node): App,
+    Extension(issuer): Extension<Arc<Issuer>>,
+    Path(id): Path<String>,
+    Params(Seen { version }): Params<Seen>,
+    addition: Addition,
+    Upload(Author(caller, body_sha256), body): Upload<Author>,
+) -> Result<Json<Row>> {
+    let Explaining { note, events, files } = body.json().await?;
+    let (id, request) = (break_id(&id)?, addition.request(&caller.user, &body_sha256)?);
+    Explanation::check_counts(events.len(), files.len())?;
+    let (files, contents): (Vec<_>, Vec<_>) = files.into_iter().map(SentFile::decode).collect::<Result<_>>()?;
+    Explanation::check(&note, &files)?;
+    let events = events.iter().map(|it| it.parse().map_err(ApiError::invalid)).collect::<Result<Vec<EventId>>>()?;
+    for event in &events {
+        find_event(&node, &issuer, &caller, *event).await?;
+    }
+    let with_files = String::from_iter(files.iter().map(|it| format!(", {:?} with SHA-256 {:x}", it.name, it.sha256)));
+    let words = format!("explain the break {id}: a note with SHA-256 {:x}{with_files}", sha256(note.as_bytes()));
+    drop(caller);
+    addition.entry.note(&node, &request.author.name, words).await?;
+    let decide = |reader: Reader, places: &[ledger::FileId]| {
+        reader.explain(
+            id,
+            version,
+            Explanation { note, events, files: files.into_iter().zip(places.to_vec()).collect() },
+        )
+    };
+    Ok(Json(node.workpapers.add(&request, contents, decide, |reader| reader.row(id)).await?))
+}
+
+/// Approves another person's explanation. It needs the header `Change-Id`.
+#[utoipa::path(post, path = "/v1/breaks/{id}/approval", params(Seen), responses(
+    (status = OK, body = Object, description = "The break, as it is listed."),
+    ApiError,
+))]
+async fn approve(
+    State(node): App,
+    Caller { user, view }: Caller,
+    Path(id): Path<String>,
+    Params(Seen { version }): Params<Seen>,
+    addition: Addition,
+) -> Result<Json<Row>> {
+    let (id, request) = (break_id(&id)?, addition.request(&user, &())?);
+    drop(view);
+    addition.entry.note(&node, &user.name, format!("approve the break {id}")).await?;
+    let decide = |reader: Reader, _: &[ledger::FileId]| reader.approve(id, version);
+    Ok(Json(node.workpapers.add(&request, Vec::new(), decide, |reader| reader.row(id)).await?))
+}
