@@ -248,6 +248,68 @@ async fn a_repeated_or_bad_request_makes_no_entry() -> Result<()> {
     Ok(())
 }
 
+/// Oak's B-2 is signed off with two files, and its B-3 is open at the period's end, whatever a later run has found.
+async fn make_package() -> Result<(World, [Desk; 3], String)> {
+    let (world, [ann, bob, eve]) = firm().await?;
+    fs::write(world.turn.site.dir.join("advice.pdf"), "advice")?;
+    fs::write(world.turn.site.dir.join("reply.json"), "{}")?;
+    ann.save("--period Q1 --save fy25", &BOOKS).await?;
+    ann.run(0, "breaks explain B-2 --note NOTE --attach advice.pdf --attach reply.json").await?;
+    bob.run(0, "breaks approve B-2").await?;
+    ann.save("--save fy25", &[BOOKS[1], ("Oak", GOLD, 50)]).await?;
+    bob.run(0, "certify Oak --period Q1 --preparer Partner --out pack/").await?;
+    let keys = bob.json(0, "keys list").await?;
+    let keys = format!("--chain-key {} --cluster-key {}", keys["chain_key"], keys["cluster_keys"][0]).replace('"', "");
+    Ok((world, [ann, bob, eve], keys))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_package_lists_its_funds_breaks_with_both_names_and_is_its_makers() -> Result<()> {
+    let (world, [ann, _, eve], keys) = make_package().await?;
+    let read = |name: &str| fs::read_to_string(world.turn.site.dir.join(name));
+    let mut table = csv::Reader::from_path(world.turn.site.dir.join("pack/breaks.csv"))?;
+    let rows: Vec<std::collections::HashMap<String, String>> = table.deserialize().collect::<Result<_, _>>()?;
+    let fields = ["id", "difference", "state", "explained_by", "approved_by", "files"];
+    let files = "B-2 file 1 advice.pdf, B-2 file 2 reply.json.txt";
+    let expected = [["B-2", "-100", "approved", "ann", "bob", files], ["B-3", "5", "open", "", "", ""]];
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| fields.map(|it| &*row[it]))), expected);
+    assert_eq!((&rows[0]["note"], read("pack/B-2 file 1 advice.pdf")?), (&format!("'{NOTE}"), "advice".into()));
+    let page = read("pack/index.html")?;
+    let words = ["&lt;b&gt;In transit", "<bdi>ann</bdi>", "<bdi>bob</bdi><br>", "Open: 1.", "Approved: 1."];
+    assert!(words.iter().all(|it| page.contains(it)) && !page.contains("Elm") && !page.contains("Partner"), "{page}");
+    assert_eq!(
+        serde_json::from_str::<Value>(&read("pack/manifest.json")?)?
+            .to_string()
+            .matches(r#""prepared_by":"bob""#)
+            .count(),
+        1
+    );
+
+    eve.run(0, "certify --period Q1 --out own").await?;
+    assert!(
+        read("own/breaks.csv")?.contains("B-1,")
+            && !(read("own/breaks.csv")? + &read("own/index.html")?).contains("Oak")
+    );
+    ann.run(0, &format!("verify pack {keys}")).await?;
+    fs::write(world.turn.site.dir.join("pack/breaks.csv"), read("pack/breaks.csv")?.replace("open", "approved"))?;
+    ann.run(1, &format!("verify pack {keys}")).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the Python verifier's packages"]
+async fn the_python_verifier_checks_a_package_with_breaks() -> Result<()> {
+    let (world, _, keys) = make_package().await?;
+    let verify = || {
+        let mut command = std::process::Command::new(std::env::var("VERIFIER_PYTHON").unwrap_or("python3".into()));
+        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py")).arg("pack").args(keys.split(' '));
+        command.current_dir(&world.turn.site.dir).output().map(|output| output.status.code())
+    };
+    assert_eq!(verify()?, Some(0));
+    fs::write(world.turn.site.dir.join("pack/B-2 file 1 advice.pdf"), "other")?;
+    assert_eq!(verify()?, Some(1));
+    Ok(())
+}
+
 /// With `--nocapture` it prints the times.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hundred_thousand_breaks_are_saved_and_listed_in_pages() -> Result<()> {

@@ -4,6 +4,7 @@ mod issuer;
 mod package;
 mod packing;
 mod report;
+mod schedule;
 
 pub use issuer::Issuer;
 
