@@ -62,7 +62,7 @@ pub struct Restore {
     /// Makes a copy of the cluster on a new prefix inside the archive, and leaves the old one alone
     #[arg(long, conflicts_with = "take_over")]
     rehearse: bool,
-    /// Restores the backup alone, when its archive is lost or it names none. Later changes and the query log are given up
+    /// Restores the backup alone, when its archive is lost or it names none. Later changes, the registers of breaks and the query log are given up
     #[arg(long, conflicts_with_all = ["wrapping_key", "take_over", "rehearse"])]
     accept_loss: bool,
     /// Even if the archive is an old copy, or the place that the backup names is gone. The changes that only a later one has are given up
@@ -102,7 +102,7 @@ impl Restore {
         let cluster =
             found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup).await?, ADMIN).await?;
         eprintln!(
-            "note: no archive was read, so this cluster lacks every change since the backup, revocations included"
+            "note: no archive was read, so this cluster lacks every change since the backup, revocations included, and every register of breaks"
         );
         Ok(cluster)
     }
