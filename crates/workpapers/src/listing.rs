@@ -212,6 +212,13 @@ impl<'a> Reader<'a> {
         Ok(Page { last_run: RunRow::new(last_run), breaks, next })
     }
 
+    /// Those of all registers in the chosen funds, by ID.
+    pub fn rows(self, is_chosen: impl Fn(&str) -> bool) -> impl Iterator<Item = Row> {
+        (1..=self.registers.breaks.len()).map(BreakId).filter_map(move |id| {
+            self.visible(id).filter(|(of, _)| is_chosen(of.fund())).map(|(of, standing)| Row::new(id, of, standing))
+        })
+    }
+
     pub fn row(&self, id: BreakId) -> Result<Row> {
         self.find(id).map(|(of, standing)| Row::new(id, of, standing))
     }

@@ -248,6 +248,33 @@ async fn a_repeated_or_bad_request_makes_no_entry() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn sql_has_the_breaks_that_its_user_may_see_as_they_stand() -> Result<()> {
+    let (world, [ann, bob, eve]) = firm().await?;
+    let ask = async |desk: &Desk, sql: &str, options: &str| {
+        world.turn.site.write("query.sql", sql)?;
+        desk.json(0, &format!("sql --file query.sql{options}")).await
+    };
+    assert_eq!(ask(&ann, "select * from breaks", "").await?["rows"], json!([]));
+    ann.save("--save fy25", &BOOKS).await?;
+    ann.run(0, "breaks explain B-2 --note NOTE").await?;
+    let oak = "select id, token, difference, state, note, explained_by, approved_by, approved_at >= opened_at \
+        from breaks where fund = 'Oak' and difference < 0";
+    let row = |state, by, is_later| json!([["B-2", address(CASH), "-100", state, NOTE, "ann", by, is_later]]);
+    assert_eq!(ask(&bob, oak, "").await?["rows"], row("explained", None, None));
+    bob.run(0, "breaks approve B-2").await?;
+    let answer = ask(&bob, oak, " --period Q1").await?;
+    assert_eq!(answer["rows"], row("approved", Some("bob"), Some(true)));
+    assert_eq!([&answer["certified"], &answer["final"]], [false, false]);
+
+    let joined = "select distinct id from breaks join transfers using (token) order by id";
+    assert_eq!(ask(&eve, joined, " --period Q1").await?["rows"], json!([["B-1"]]));
+    assert_eq!(ask(&eve, oak, "").await?["rows"], json!([]));
+    world.turn.site.write("own.csv", "mine\n7")?;
+    assert_eq!(ask(&ann, "select count(mine) from breaks", " --table breaks=own.csv").await?["rows"], json!([[1]]));
+    Ok(())
+}
+
 /// Oak's B-2 is signed off with two files, and its B-3 is open at the period's end, whatever a later run has found.
 async fn make_package() -> Result<(World, [Desk; 3], String)> {
     let (world, [ann, bob, eve]) = firm().await?;
