@@ -26,7 +26,7 @@ A file for each entry would put 200,000 files in the catalogue for one large reg
 
 ## One writer at a time
 
-Commits that are conditional on the head suffice for safety. But a run of 100,000 breaks takes about a second to prepare, and would lose to every note that came meanwhile.
+Commits that are conditional on the head suffice for safety. But a run of 100,000 breaks takes seconds to save, and would lose to every note that came meanwhile.
 So a writer takes an exclusive lease, and the condition remains as the check. The ledger refuses an entry while the one before it is unrecorded, so the head needs only two ends.
 
 ## Repeats
@@ -41,6 +41,20 @@ The rule can then improve with no change to the past. The cost is that gaps in t
 
 A break reopens when its difference changes, and not when both sides move together. Otherwise a nightly run would reopen every break of an active fund.
 A run stores only what differs from the register, so an unchanged nightly run costs its list of funds.
+
+## Times
+
+These are from one run of `a_hundred_thousand_breaks_are_saved_and_listed_in_pages`: a debug build, with four nodes and the client on four cores of a busy machine.
+
+| With 100,000 breaks | Time | Target |
+|---|---|---|
+| `reconcile`, not saved | 1.7 s | |
+| With `--save`, the first run and an unchanged second | 4.6 s and 4.3 s | 10 s |
+| A page of 1,000 | 21 and 26 ms | 100 ms |
+| A page that passes over 99,999 others | 16 ms | 100 ms |
+| The first page on a node that has yet to read the run | 608 ms | 100 ms, missed |
+
+Nodes could read each entry as it is recorded, which would end that miss. But every query node would then hold the registers, whether or not anyone asks it.
 
 ## Not done
 
