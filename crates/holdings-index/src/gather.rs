@@ -152,7 +152,7 @@ impl Gatherer {
         if span.is_empty() {
             return Ok(vec![Vec::new(); definitions.len()]);
         }
-        let stored = match definitions.iter().any(|it| it.name.since().is_some()) {
+        let stored = match definitions.iter().any(|it| it.name.since().is_some()) && !self.is_ahead(order, family) {
             true => self.sums.read(view, definitions, order.extent(family, *span), &order.focus).boxed().await?,
             false => definitions.iter().map(|_| Stored { excerpts: Vec::new(), lacking: vec![*span] }).collect(),
         };
@@ -218,6 +218,16 @@ impl Gatherer {
             room: self.limits.room,
             is_background: false,
         }
+    }
+
+    /// Whether shared work has blocks that the stored sums lack. While those are built their gaps keep changing, and each new gap
+    /// would be summed anew.
+    fn is_ahead(&self, order: &Order, family: Family) -> bool {
+        let [only] = &order.definitions[..] else { return false };
+        let begun = || self.shared.begun(&order.view, only, order.extent(family, order.span), order.focus.until);
+        order.detail != Detail::Legs
+            && self.is_shared(only)
+            && begun().is_some_and(|span| !sums::lacking(&order.view, only.key, family, span).is_empty())
     }
 
     fn is_shared(&self, definition: &Definition) -> bool {

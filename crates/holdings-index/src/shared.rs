@@ -92,6 +92,11 @@ impl Shared {
         cpu::compute(bytes, extent.tokens, move || all.into_iter().map(cut).collect()).await
     }
 
+    /// The first blocks of the extent, if they have been summed or are being summed.
+    pub fn begun(&self, view: &State, definition: &Definition, extent: Extent, until: Height) -> Option<Span> {
+        longest(&mut self.pieces.lock(), view, definition, extent, until).map(|piece| piece.extent.span)
+    }
+
     /// One that is known, or else a new one, and where it ends. `None` if too many are under way.
     fn first_piece(
         self: &Arc<Self>,
@@ -101,9 +106,7 @@ impl Shared {
         until: Height,
     ) -> Option<(Height, Outcome)> {
         let (key, mut pieces) = ((definition.key, extent.family, view.index_generation), self.pieces.lock());
-        let has_failed = |piece: &Piece| piece.outcome.peek().is_some_and(Result::is_err);
-        let known = pieces.iter_mut().filter(|it| it.key == key && it.begins(view, extent, until) && !has_failed(it));
-        if let Some(piece) = known.max_by_key(|piece| piece.extent.span.end) {
+        if let Some(piece) = longest(&mut pieces, view, definition, extent, until) {
             piece.used = Instant::now();
             return Some((piece.extent.span.end, piece.outcome.clone()));
         }
@@ -148,6 +151,20 @@ impl Shared {
             total <= self.most_bytes && place < Some(MOST_PIECES)
         });
     }
+}
+
+/// Of those that begin the extent and have not failed.
+fn longest<'a>(
+    pieces: &'a mut [Piece],
+    view: &State,
+    definition: &Definition,
+    extent: Extent,
+    until: Height,
+) -> Option<&'a mut Piece> {
+    let key = (definition.key, extent.family, view.index_generation);
+    let has_failed = |piece: &Piece| piece.outcome.peek().is_some_and(Result::is_err);
+    let known = pieces.iter_mut().filter(|it| it.key == key && it.begins(view, extent, until) && !has_failed(it));
+    known.max_by_key(|piece| piece.extent.span.end)
 }
 
 /// How far beyond `until` a piece has what wallets bring and take, so that it serves questions about later blocks too.

@@ -146,7 +146,7 @@ impl Sums {
                 );
                 let count = self.parts_for(view, load.foreseen(), room, part.places.start == 0);
                 if !is_whole || (count > 1 && (span.len() > 1 || pieces.len() > 1)) {
-                    return Ok(match self.set_apart(view, load.legs(&wallets), events).await {
+                    return Ok(match self.set_apart(view, &pieces, load.legs(&wallets), events).await {
                         Some(change) => Outcome::Change(change),
                         None => Outcome::Parts(divided(view, &pieces, count.max(2), load.is_mostly_apart())),
                     });
@@ -155,7 +155,7 @@ impl Sums {
             }
             load.legs(&wallets)
         };
-        if let Some(change) = self.set_apart(view, counts, events).await {
+        if let Some(change) = self.set_apart(view, &pieces, counts, events).await {
             return Ok(Outcome::Change(change));
         }
         let (this, view) = (self.clone(), view.clone());
@@ -177,9 +177,16 @@ impl Sums {
         needed.max(if is_early { idle.min(bytes / (room / FINEST)) } else { 1 }) as u64
     }
 
-    async fn set_apart(self: &Arc<Self>, view: &View, legs: Vec<(Address, u64)>, events: u64) -> Option<SumsChange> {
-        let (this, view) = (self.clone(), view.clone());
-        blocking(move || this.sharing.lock().change((&view, &this.definitions, &this.config), &legs, events)).await
+    async fn set_apart(
+        self: &Arc<Self>,
+        view: &View,
+        pieces: &[Piece],
+        legs: Vec<(Address, u64)>,
+        events: u64,
+    ) -> Option<SumsChange> {
+        let (this, view, pieces) = (self.clone(), view.clone(), pieces.to_vec());
+        blocking(move || this.sharing.lock().change((&view, &this.definitions, &this.config), &pieces, &legs, events))
+            .await
     }
 
     async fn merge(self: &Arc<Self>, view: &View, region: &Region) -> Result<Outcome, HoldingsError> {

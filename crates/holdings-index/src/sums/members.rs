@@ -6,7 +6,7 @@ use crate::definition::{Key, Name, key_of_fund};
 use corvid::Address;
 use foldhash::{HashMap, HashSet, fast::FixedState};
 use itertools::Itertools;
-use ledger::sums::{Member, Number, SumsChange};
+use ledger::sums::{Member, Number, Piece, SumsChange};
 use ledger::{FundsVersion, State};
 use std::hash::BuildHasher;
 use std::{cmp::Reverse, sync::Arc};
@@ -88,11 +88,14 @@ fn counter_of(wallet: &Address) -> usize {
 }
 
 impl Sharing {
-    /// Takes wallets, each with its legs among so many `events`. The owners of any that are too busy for their rows become members
-    /// anew, with those wallets apart.
+    /// Takes a job's pieces, which are in order, and its wallets, each with its legs among so many `events`. If those that are too
+    /// busy for their rows make up most of the job, their owners become members anew, with those wallets apart.
+    ///
+    /// That drops a member's sums, so it is done only to the job's own.
     pub fn change(
         &mut self,
         (view, definitions, config): (&State, &Definitions, &Config),
+        pieces: &[Piece],
         wallets: &[(Address, u64)],
         events: u64,
     ) -> Option<SumsChange> {
@@ -111,13 +114,19 @@ impl Sharing {
             (self.next, self.rows) = (number + 1, self.rows + u64::from(member.rows));
         }
         let is_too_many = |rows: u64, legs: u64| rows.saturating_sub(FREE_ROWS) * legs > most;
+        let is_own = |number: &Number| pieces.binary_search_by_key(number, |piece| piece.0).is_ok();
         let mut owners = HashMap::<Number, Vec<Address>>::default();
+        let (mut saved, mut rest) = (0, wallets.iter().map(|it| it.1).sum::<u64>());
         for &(wallet, legs) in wallets.iter().filter(|it| is_too_many(self.counters[counter_of(&it.0)].into(), it.1)) {
             let storing = members.iter().filter(|(_, member)| !member.apart.contains(&wallet));
             let rows = storing.filter_map(|(&number, it)| Some((number, define(it)?.stakes_on(wallet).count() as u64)));
             let rows = rows.filter(|&(_, rows)| rows > 0).collect_vec();
             if is_too_many(rows.iter().map(|it| it.1).sum(), legs) {
-                rows.into_iter().for_each(|(number, _)| owners.entry(number).or_default().push(wallet));
+                rest -= legs;
+                for (number, rows) in rows.into_iter().filter(|(number, _)| is_own(number)) {
+                    saved += rows * legs;
+                    owners.entry(number).or_default().push(wallet);
+                }
             }
         }
         let remove = owners.keys().copied().sorted().collect_vec();
@@ -125,6 +134,6 @@ impl Sharing {
             let apart = members[number].apart.iter().chain(&owners[number]).copied().sorted().dedup().collect();
             Member { apart, ..Member::clone(&members[number]) }
         };
-        (!remove.is_empty()).then(|| SumsChange::Members { add: remove.iter().map(anew).collect(), remove })
+        (saved > rest).then(|| SumsChange::Members { add: remove.iter().map(anew).collect(), remove })
     }
 }

@@ -17,7 +17,7 @@ mod read;
 mod tree;
 mod upkeep;
 
-pub use read::{Size, Stored, lacks};
+pub use read::{Size, Stored, lacking, lacks};
 
 use crate::cache::Definitions;
 use parking_lot::Mutex;

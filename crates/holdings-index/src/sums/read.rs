@@ -114,11 +114,15 @@ fn between(span: Span, some: impl Iterator<Item = Span>) -> Vec<Span> {
     some.chain([Span::new(span.end, span.end)]).map(before).filter(|it| it.start < it.end).collect()
 }
 
+/// The parts of `span` that a fund's stored sums lack.
+pub fn lacking(view: &State, key: Key, family: Family, span: Span) -> Vec<Span> {
+    let had = view.sums.number_of(key).map(|member| pieces(view, member, family, span));
+    between(span, had.into_iter().flatten().map(|(span, _)| span))
+}
+
 /// Whether the certified blocks that a fund's stored sums lack have so many events.
 pub fn lacks(view: &State, key: Key, events: u64) -> bool {
-    let certified = Span::new(0, view.log.watermark_end());
-    let had = view.sums.number_of(key).map(|member| pieces(view, member, Family::Balances, certified));
-    let lacking = between(certified, had.into_iter().flatten().map(|(span, _)| span));
+    let lacking = lacking(view, key, Family::Balances, Span::new(0, view.log.watermark_end()));
     lacking.into_iter().map(|span| events_in(view, span, events)).sum::<u64>() >= events
 }
 

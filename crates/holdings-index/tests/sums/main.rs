@@ -6,6 +6,7 @@ use accounts::{Family, TokenRange, each_leg};
 use corvid::{Address, B256, Height, Span, U256};
 use holdings_index::definition::Definition;
 use holdings_index::direct;
+use holdings_index::gather::{Gatherer, Limits, Order};
 use holdings_index::order::{Detail, Extent, Focus};
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::Excerpt;
@@ -344,6 +345,63 @@ async fn a_busy_wallet_with_many_rows_is_not_stored_for_each() {
         assert_eq!(trial.compare(3, &funds[..1], Extent { span, ..trial.whole(Family::Balances, detail) }).await, [[]]);
     }
     assert!(trial.nodes[3].sums.window(&view, &funds[1], span).await.unwrap().is_some_and(|it| span.covers(it)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_shares_a_busy_wallet_leaves_other_funds_their_sums() {
+    let mut trial = Trial::new(8, Config { least_copied_legs: 4000, job_bytes: 256 << 10, ..small() }, 150).await;
+    let (busy, quiet) = (trial.wallets[0], trial.wallets[60..].to_vec());
+    let rows = |nth: usize| throughout(&[&quiet[5 * nth..5 * nth + 5], &[busy]].concat());
+    let member = |trial: &Trial, name: &str| {
+        let sums = &trial.view().sums;
+        let number = sums.number_of(trial.fund(name).key).unwrap();
+        (number, sums.members[&number].apart.clone())
+    };
+    trial.import([("oak".into(), rows(40))]);
+    trial.until_idle().await;
+    let before = member(&trial, "oak");
+    trial.import((0..40).map(|nth| (format!("sharing {nth}"), rows(nth))));
+    trial.check(&["oak", "sharing 0"].map(|name| trial.fund(name)), 3).await;
+    assert_eq!(member(&trial, "sharing 0").1, [busy]);
+    assert_eq!(member(&trial, "oak"), before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_giant_is_not_built_again_for_a_shared_wallet_that_is_little_of_it() {
+    let trial = Trial::new(8, Config { least_copied_legs: 0, ..Config::default() }, 150).await;
+    let turn =
+        |nth: u64| Ownership { wallet: trial.wallets[20], from_block: 500 * nth, to_block: Some(500 * nth + 400) };
+    trial.import([("giant".into(), [throughout(&trial.wallets[..20]), (0..16).map(turn).collect()].concat())]);
+    trial.until_idle().await;
+    assert_eq!(trial.view().sums.number_of(trial.fund("giant").key), Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_giant_that_is_summed_directly_is_not_summed_again_while_its_stored_sums_have_gaps() {
+    let trial = Trial::new(12, Config { cache_bytes: 0, ..small() }, 60).await;
+    let (node, extent) = (&trial.nodes[0], trial.whole(Family::Balances, Detail::Net));
+    let limits = Limits { shared_stakes: 8, patience: std::time::Duration::from_secs(240), ..Limits::default() };
+    let gatherer = Gatherer::new(node.accounts.clone(), node.sums.clone(), 64 << 20, limits);
+    // With whether it read any stored sums.
+    let ask = async || {
+        let Extent { span, detail, tokens: shard, family } = extent;
+        let (view, definitions, decoder) = (trial.view(), vec![trial.fund("giant")], DecoderVersion(0));
+        let order = Order { view, definitions, decoder, span, detail, shard, focus: Focus::ALL };
+        trial.store.read.lock().clear();
+        let postings = plain(&gatherer.of_family(&order, family).await.unwrap()[0], extent);
+        (postings, trial.files().iter().any(|file| trial.store.read.lock().contains_key(file)))
+    };
+    let held = trial.store.gate.write().await;
+    trial.import([("giant".into(), throughout(&trial.wallets))]);
+    let (due, _) = ask().await;
+    drop(held);
+    trial.until_idle().await;
+    assert!(ask().await == (due.clone(), true));
+
+    let _held = trial.store.gate.write().await;
+    trial.ledger.apply(Command::Sums(ledger::sums::SumsChange::Drop(vec![trial.files()[0]]))).unwrap();
+    assert!(!trial.files().is_empty());
+    assert!(ask().await == (due, false));
 }
 
 #[tokio::test(flavor = "multi_thread")]
