@@ -82,6 +82,36 @@ are asked at the end of a backfill, and add up to a second to those questions. I
 0.6.0's checksum hashed each amount, so it could check single postings only. This one is linear modulo a prime, so the same code checks sums, and a merge needs only its inputs' measures. An internal transfer counts as
 its two legs, so the measure can tell what came in from what went out without pairing any sides.
 
+## A giant's import
+
+`harness onboarding --events 30000000 --seed 8103` imports a fund of 40,000 wallets and about 25 million legs. It adds an ABI just before, and kills one of three nodes soon after.
+The targets are 1 s for an ordinary import and 5 s for the giant. Each row is one run on a crowded machine, **before the changes below. None was made after them.**
+
+| Cores | Other imports | Questions a second | Ordinary: median, worst | The giant |
+|---|---|---|---|---|
+| 8 | 300 | 100 | 0.2 s, 22 s | 42 s |
+| 3 | 300 | 100 | 1.6 s, 52 s | 132 s |
+| 3 | 4 | 5 | 1.5 s, 1.6 s | 39 s |
+
+So the giant is slow by itself. In the last run, `perf` found 33 CPU-s on the threads of large answers, 48 on background threads, which build the sums, and 10 in urgent upkeep, which the ABI causes.
+The direct sum's passes came again and again on both nodes, until the very end.
+
+**Gaps were summed anew.** Shared work is found by its first block and length. Each file that a job committed changed the gaps in the stored sums, so a question that was asked again
+passed over the sum that was under way, and began one for each gap. Those also take the two turns for large windows, which other imports need. Questions now keep to work that has begun until the stored sums
+have all its blocks. A test shows the fault. How much of the 33 CPU-s it explains is not known.
+
+**A wrong guess: that busy wallets were set apart.** In the second run the ledger's log had one membership of the giant, with no wallet apart, and one of the largest older fund. But tests showed that an import could drop another fund's sums in that way, and
+that a giant could be built again for a wallet that is little of it. Now only a job's own members are renewed, and only if the busy wallets are over half of the job. The price is that a file may be about twice as large.
+
+What remains, from reading the code unless it has a figure:
+
+- A new decoder version takes over once it has runs, and does not wait for its family's stored sums. Until those exist, a fund of 512 rows or more is summed directly, behind the giant. That is the likeliest reason why the only such older fund
+  was once `not_ready` in the first run. The giant's counts are also summed under both versions.
+- A node that is first asked when some of the files exist has no whole sum to keep to, and still sums each new gap. Every node that is asked does its own work.
+- Jobs and the direct sum go through the same legs at the same time, so the giant costs at least twice its legs. Nothing makes one wait for the other.
+- `Drafting::count` alone took 5 of the 33 CPU-s. It looks up every leg that names a wallet in one large hash set.
+- How much is read again by jobs that divide themselves, and after `Attempt::Exceeds`, was not measured.
+
 ## Not measured
 
 Nothing ran between machines, from disk, or with a fund of a million wallets.
