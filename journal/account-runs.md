@@ -87,3 +87,46 @@ These are from debug builds on a busy machine, so only the ratios say much.
 | 8M events on two workers, by `ingest`'s example `pipeline`, twice | Backfill took 21.2 s, and its last runs 1.3 to 1.6 s more. Building the index again from the stored events took 9.7 to 9.9 s |
 | A demo of 12 nodes on five cores, with 4M events, once | History was covered 1.5 s after W had reached its end |
 | Its next 14 checkpoints, of 12,800 events each | `status` showed unindexed events for 107 to 270 ms after each |
+
+## Twelve nodes and a million contracts
+
+`harness backfill --events 10000000 --seed 8102 --profile benchmarks/profiles/million-contracts.toml --nodes 12` took 122 CPU-s on 8 cores, where 0.6.0 took 46.
+W came after 5.8 s, and all 5,000 funds' holdings after 16.9 s. This profile is of one release run on **3 cores of a busy machine**, at 200 samples a second and without call stacks.
+That run took 171 CPU-s, since a slower run has more of whatever costs by the second.
+
+| CPU-s | Until W, at 13 s | Until all holdings, at 57 s | Until nothing is owed |
+|---|---|---|---|
+| All threads | 37 | 122 | 5 |
+| The runtime's workers | 10 | 60 | 1.4 |
+| Large reads and jobs | | 35 | 0.2 |
+| Control | 9 | 13 | 1.5 |
+| Sealing | 9 | | |
+| Copies | 4.5 | 4.5 | 1 |
+| Writing and merging runs | 1.7 | 1.4 | 0.8 |
+
+So the cost is in the closing questions. Of the runtime's 60 s, 24 are in the kernel, 16 poll futures and timers, 5 are in the network's code, and only 1.2 make answers.
+The 35 s are mostly reads of pages: copying them from the kernel, hashing them and searching them. **Making the stored sums' trees shows as only 0.5 s, and began 29 s after W.** The first merges began
+2 s after W, and went on to the end. Both run at a low priority, so the questions kept the cores from the work that would have made them cheap.
+
+By the profile's settings the funds have about 360,000 rows, nine tenths of them in members. Summed fund by fund, most rows cost a page in each run of both families, and each fund calls most stores.
+
+| Suspect | Verdict |
+|---|---|
+| Questions sum directly what jobs are about to store, from many first runs | The main cause |
+| Every query node reads every run's facts | Their tables took 1.1 s in all |
+| Merges that are not worth their cost | At most 3.8 s in the threads that write and merge runs, and some of the copies' 10 s |
+
+### The change
+
+While 64 or more members lack their sums, a question about one waits for them, and then takes the newer view (`holdings/src/coming_sums.rs`). A wait for every member that lacks sums would
+delay a single new fund, whose direct sum is faster than its job. A wait for each question would delay all of them for minutes on a long chain, so a node has one deadline of 5 s.
+**Its effect on this benchmark has not been measured.** If the last runs and the jobs together take over 5 s, the remaining questions are summed directly as before.
+
+### What remains, by likely gain
+
+1. Measure the change, and whether 5 s is enough for the jobs.
+2. Calls that wait for their turn seem to cost CPU. Each sends a pulse every 40 ms, which would explain the runtime's time in sockets and timers. One pulse for each connection, or fewer large reads under way on the node that asks, would bound that.
+3. Control threads took 24 s, and about 0.2 s in each second even when little was committed. This was not compared with 0.6.0.
+4. Funds of up to 16 rows still read every first run, and the first merge waits for a quiet second.
+5. The 89 bytes an event, against 0.6.0's 52, have not been broken down by kind of file.
+6. The dense run on three nodes was not profiled. In a profile of `harness mixed` on the same chain, the threads for runs took about 5 CPU-s until sealing ended, and about 5 after it, for the last runs and the merges.

@@ -61,8 +61,8 @@ CPU-ms of net balances, on the files' holder, without the request:
 
 The study drew the line at 32 wallets. At 16 a direct sum already takes the 2 ms that an ordinary fund may, and the lower line adds 8% to the legs that are stored. So it is 16.
 
-At 600 legs a wallet, a direct sum takes 250 to 360 ns a leg, or about two thirds of a build. A question does not wait for a job that is under way. Waiting would save that CPU when all funds
-are asked at the end of a backfill, and add up to a second to those questions. It has not been tried.
+At 600 legs a wallet, a direct sum takes 250 to 360 ns a leg, or about two thirds of a build. A question about one new fund does not wait for its job. When many funds lack their sums,
+as at the end of a backfill, [questions do wait](account-runs.md#twelve-nodes-and-a-million-contracts).
 
 ## Designs that were weighed, and not built
 

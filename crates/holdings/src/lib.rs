@@ -6,6 +6,7 @@ mod answer;
 mod assess;
 mod books;
 mod by_wallet;
+mod coming_sums;
 mod cursor;
 mod greeting;
 mod legs;

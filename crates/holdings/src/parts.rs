@@ -159,9 +159,11 @@ impl Holdings {
         definition: Arc<Definition>,
         all: TokenRange,
     ) -> Result<Asked, HoldingsError> {
+        let view = self.coming_sums.view_for(&*self.remote.ledger, as_of, definition.key).boxed().await;
+        let as_of = AsOf { view, ..as_of.clone() };
         let size = self.gatherer.shards(&as_of.view, &definition, all.has_items).boxed().await;
         let (shards, bytes) = size.map_or((vec![all], None), |(shards, bytes)| (shards, Some(bytes)));
-        Ok(Asked { service: self.clone(), as_of: as_of.clone(), definition, shards, bytes })
+        Ok(Asked { service: self.clone(), as_of, definition, shards, bytes })
     }
 }
 

@@ -1,5 +1,6 @@
 //! A node's holdings service.
 
+use crate::coming_sums::ComingSums;
 use crate::greeting::{self, Greeting};
 use crate::pick::Pick;
 use crate::sheet::Sheet;
@@ -50,6 +51,7 @@ pub struct Holdings {
     pub(crate) remote: Remote,
     pub(crate) locator: Arc<Locator>,
     pub(crate) gatherer: Gatherer,
+    pub(crate) coming_sums: ComingSums,
     pub(crate) sheets: Sheets,
     pub(crate) whole_bytes: usize,
 }
@@ -71,6 +73,7 @@ impl Holdings {
             remote: remote.clone(),
             locator,
             gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 2, config.limits),
+            coming_sums: ComingSums::new(config.limits.patience),
             sheets: cache(config.cache_bytes / 2, |_, sheet: &Sheet| sheet.bytes()),
             whole_bytes: config.whole_bytes,
         });

@@ -6,11 +6,14 @@ use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, holdings_of, memory, ready};
 use accounts::Family;
 use corvid::{Address, Span, U256};
-use holdings::{Cursor, HoldingsError, Subject};
+use holdings::{Cursor, HoldingsError, Limits, Subject};
+use holdings_index::definition::key_of_fund;
+use ledger::sums::{Member, SumsChange};
 use ledger::{Command, FundsVersion, Ownership};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 /// The fund "giant" has every wallet that was sampled. A third of them join, and a third leave.
 pub fn import_giant(trial: &Trial) -> Vec<Ownership> {
@@ -113,6 +116,60 @@ async fn a_new_large_fund_is_not_ready_until_it_is_whole_and_is_then_summed_only
     let (as_of, transfers) = (trial.world.as_of(as_of.block, as_of.funds), naive::transfers(&trial.world.blocks));
     assert_eq!(holdings_of(&node, &as_of, &giant()).await, Naive::new(&stakes, &transfers).holdings(as_of.block));
     assert!(trial.world.nodes[2].holdings(&as_of, &giant()).await.is_err());
+}
+
+/// Imports the giant and `others`, whose wallets have no events, and makes them all members.
+fn import_members(trial: &Trial, others: u8) -> Vec<Ownership> {
+    let (stakes, ledger) = (import_giant(trial), &trial.world.ledger);
+    let stake = |wallet| Ownership { wallet, from_block: 0, to_block: None };
+    let fund = |nth| Vec::from_iter((0..9).map(|row| stake(Address::left_padding_from(&[7, nth, row]))));
+    ledger.apply(Command::ImportFunds((0..others).map(|nth| (format!("quiet-{nth}"), fund(nth))).collect())).unwrap();
+    let funds = &trial.world.view().funds;
+    let add = funds.iter(funds.version).map(|(name, rows)| Member {
+        key: key_of_fund(funds, &name.to_string(), funds.version),
+        name: name.to_string(),
+        since: funds.since(name, funds.version).unwrap(),
+        rows: rows.len() as u32,
+        apart: Vec::new(),
+    });
+    ledger.apply(Command::Sums(SumsChange::Members { remove: Vec::new(), add: add.collect() })).unwrap();
+    stakes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn while_many_funds_lack_sums_a_question_takes_those_that_come_after_it() {
+    for (others, takes_sums) in [(70, true), (3, false)] {
+        let mut trial = Trial::of_layout(124, true, Layout::Patient).await;
+        let (stakes, store) = (import_members(&trial, others), trial.world.store.clone());
+        let stalled = store.gate.write().await;
+        trial.world.backfill(40).await;
+        let as_of = trial.world.as_of(40 * 64 - 1, FundsVersion(2));
+        assert!(as_of.view.sums.files.is_empty());
+        drop(stalled);
+        trial.world.until_indexed().await;
+
+        store.files_read.lock().clear();
+        let (world, transfers) = (&trial.world, naive::transfers(&trial.world.blocks));
+        let expected = Naive::new(&stakes, &transfers).holdings(as_of.block);
+        assert_eq!(holdings_of(&world.nodes[0], &as_of, &giant()).await, expected);
+        assert_eq!(world.files_of_sums().iter().any(|file| store.files_read.lock().contains(file)), takes_sums);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sums_that_do_not_come_are_waited_for_only_once() {
+    let mut trial = Trial::of_layout(124, false, Layout::Patient).await;
+    import_members(&trial, 70);
+    trial.world.backfill(4).await;
+    trial.world.index(&[Span::new(0, 4 * 64)], |_| ()).await;
+    let as_of = trial.world.as_of(4 * 64 - 1, FundsVersion(2));
+    let wallet = Subject::Wallet(Address::ZERO);
+    let [first, second] = ["quiet-0", "quiet-1"].map(|name| Subject::Fund(name.into()));
+    for (subject, waits) in [(wallet, false), (first, true), (second, false)] {
+        let started = Instant::now();
+        trial.world.nodes[0].holdings(&as_of, &subject).await.unwrap();
+        assert_eq!(started.elapsed() >= Limits::default().patience, waits, "{subject:?}");
+    }
 }
 
 /// A scan would read each of the 150 segments at least once, for each question.
