@@ -82,6 +82,7 @@ found it, its cause, the fix and the wrong guesses.
 ## Answers
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
+- [index-by-account](index-by-account.md): the whole design of the index by account, and its first figures. It replaces most of the holdings index below
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account

@@ -1,5 +1,7 @@
 # Answers that cost by their size
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 **Problem.** On the full chain, three kinds of question cost by something other than their answer. A wallet in no fund was a
 search of all 22,000 segments: 0.66 s alone, and 27 s when twelve came at once. A page of a median fund's movements took 1.3 s for
 79 rows. And a few funds hold 983,000 tokens each: their holdings took 4 s, all funds' took 45 s, and their books were refused.

@@ -1,5 +1,7 @@
 # Where a wallet's CPU goes
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 ## The problem
 
 With [owners for the locator's keys](locator-owners.md) and [leaves of 4 KiB](small-reads.md), a wallet read half the bytes of 0.4.0 and cost the same: 44 CPU-ms

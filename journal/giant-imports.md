@@ -1,5 +1,7 @@
 # A giant import, made by all workers
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 **Problem.** On the [full chain](eleven-billion-with-indexes.md) a fund of 40,000 wallets was answerable after 51 s, and its patch was one task that
 had not ended after five minutes. Reading the code gave four causes. They were removed together, and not timed apart.
 

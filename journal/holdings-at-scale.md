@@ -1,5 +1,7 @@
 # Holdings in a large cluster
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 *Partly reversed: the [locator](locator.md) ended a new fund's scan of history, and [imports-and-recounts](imports-and-recounts.md) the pause for a new ABI.*
 
 **Problem.** On about 100 machines, 4 to 10% of holdings questions failed during backfill, and all funds' answers came 8 to

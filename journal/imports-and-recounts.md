@@ -1,5 +1,7 @@
 # Imports, recounts and auditing sums
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 *Partly reversed: [giant-imports](giant-imports.md) makes a large patch in strips on all workers, which this entry rejects.*
 
 **Problem.** Each fold had one patch, with every fund changed since the fold was made. So one import of one wallet rewrote a file

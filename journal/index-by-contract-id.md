@@ -1,5 +1,7 @@
 # The holdings index in half the bytes, with items
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 **Problem.** With a million contracts, a profile of 0.4.0's backfill gave the holdings index 215 ns an event, and taking its input out of
 the pages 73 more. That is more than the three copies cost. It also took 6.15 bytes: 2.35 for postings, 2.23 for rollups and 1.54 for
 the lists of emitters. The aim was about 100 ns and 2.2 bytes, with room for ERC-721 and ERC-1155 items.

@@ -1,5 +1,7 @@
 # What the index costs, with marks
 
+*The index that this describes was replaced by [the index by account](index-by-account.md).*
+
 *Partly reversed: files now have token numbers, and the lowest rollups are wider. See [index-by-contract-id](index-by-contract-id.md).*
 
 **Problem.** The index is on the clock of the main figure, with a budget of 80 ns and 8 bytes an event. It had been measured at 50 ns
