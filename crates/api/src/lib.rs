@@ -23,9 +23,6 @@ pub const CHANGE_ID: &str = "change-id";
 /// The largest file of books or funds. Those are not held in memory.
 pub const MAX_TABLE_BYTES: usize = 1 << 30;
 
-/// The files that are attached to one explanation, together.
-pub const MAX_ATTACHED_BYTES: usize = 32 << 20;
-
 /// What became of the change with some [`CHANGE_ID`].
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]

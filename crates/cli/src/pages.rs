@@ -92,12 +92,7 @@ pub async fn summary(client: &Client, format: Format, question: impl FnOnce(Call
 }
 
 /// CSV is written page by page, so it has no limit on size. The other formats get all rows in one reply.
-pub async fn read(
-    format: Format,
-    pages: impl Stream<Item = Result<Value>>,
-    list: &str,
-    columns: &str,
-) -> Result<Value> {
+async fn read(format: Format, pages: impl Stream<Item = Result<Value>>, list: &str, columns: &str) -> Result<Value> {
     if format == Format::Csv { write_csv(pages, list, columns).await } else { joined(pages, list).await }
 }
 
@@ -115,7 +110,7 @@ fn cursor_pages(
     pages(client, question(page()), move |next| page().with("cursor", Some(next)))
 }
 
-pub fn pages(client: &Client, first: Call, after: impl Fn(&str) -> Call) -> impl Stream<Item = Result<Value>> {
+fn pages(client: &Client, first: Call, after: impl Fn(&str) -> Call) -> impl Stream<Item = Result<Value>> {
     stream::try_unfold((Some(first), after), move |(call, after)| async move {
         let Some(call) = call else { return Ok(None) };
         let page: Value = client.json(&call).await?;

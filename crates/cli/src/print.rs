@@ -9,7 +9,7 @@ use std::io::{Write, stdout};
 
 pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
-pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock, the open gaps or the breaks,";
+pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
 
 const OMITS_ITEMS: &str = "\nThis leaves out ERC-721 and ERC-1155 items";
 

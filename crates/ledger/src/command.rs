@@ -244,7 +244,6 @@ pub enum Work {
     Accounts(Box<AccountsWork>),
     /// The file of a job on funds' sums.
     Sums(FileId),
-    Workpapers(Box<crate::workpapers::Append>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

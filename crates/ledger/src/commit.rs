@@ -22,7 +22,6 @@ impl Work {
             Work::Locate(work) => work.files(),
             Work::Accounts(work) => work.runs.files(),
             Work::Sums(file) => vec![*file],
-            Work::Workpapers(append) => append.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
@@ -63,7 +62,6 @@ impl State {
             (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
             (Task::Accounts(family, task), Work::Accounts(work)) => self.commit_accounts(family, task, *work)?,
             (Task::Sums(job), Work::Sums(file)) => self.sums.commit(job, file)?,
-            (Task::Workpapers, Work::Workpapers(append)) => self.append_workpaper(*append)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
@@ -88,8 +86,7 @@ impl State {
         expected.sort_unstable();
         require!(given == expected, "a commit must list exactly the files that its work refers to");
         self.check_archived(lease, &files)?;
-        for mut file in files {
-            file.is_original = lease.task == Task::Workpapers;
+        for file in files {
             let required = self.nodes.copies_required().min(file.copies_wanted());
             for (nth, copy) in file.copies.iter().enumerate() {
                 self.check_receipt(lease, copy)?;

@@ -91,9 +91,6 @@ pub struct State {
     #[serde(deserialize_with = "crate::stored::added_since_0_6")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub sums: crate::sums::Sums,
-    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
-    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
-    pub workpapers: crate::workpapers::Head,
 }
 
 impl Serialize for State {
@@ -438,7 +435,7 @@ impl State {
             Task::Accounts(family, task) => self.is_indexed(*family) && self.accounts.of(*family).needs(*task),
             Task::Sums(job) => self.sums.jobs.contains_key(job),
             Task::Index(_) => !self.rules.indexes_by_account(),
-            Task::Copy | Task::Archive | Task::Workpapers => true,
+            Task::Copy | Task::Archive => true,
         };
         if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }
     }

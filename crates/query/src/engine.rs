@@ -79,8 +79,6 @@ pub struct Config {
     pub locator: Option<Arc<locator::Locator>>,
     /// Without it, the list of gaps has only what the ledger holds.
     pub examine: Option<crate::Examine>,
-    /// Without it there is no table `breaks`.
-    pub breaks: Option<crate::BreaksSource>,
 }
 
 impl Config {
@@ -106,7 +104,6 @@ impl Config {
             holdings: None,
             locator: None,
             examine: None,
-            breaks: None,
         }
     }
 }

@@ -9,7 +9,6 @@ mod postgres;
 mod restorable;
 mod rotation;
 mod sign_in;
-mod sql_breaks;
 mod sql_holdings;
 
 pub use node::Run;

@@ -56,7 +56,6 @@ pub struct Node {
     pub holdings: Arc<Holdings>,
     pub engine: Arc<query::Engine>,
     pub query_log: Arc<QueryLog>,
-    pub workpapers: Arc<workpapers::Workpapers>,
     pub export_spool: Spool,
     pub admission: Admission,
     pub sign_in: crate::sign_in::Cache,
@@ -243,8 +242,6 @@ fn start(
         engine_config.threads = 1;
     }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
-    let workpapers = Arc::new(workpapers::Workpapers::new(ledger.clone(), store.clone()));
-    engine_config.breaks = Some(crate::sql_breaks::source(workpapers.clone()));
     engine_config.locator = Some(locator);
     engine_config.examine = Some(Arc::new(move |blocks, hash| {
         let ingest = ingest.clone();
@@ -261,7 +258,6 @@ fn start(
     let (maintained, old_pieces) = (query_log.clone(), store.clone());
     tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain(old_pieces.clone())));
     Ok(Node {
-        workpapers,
         ledger,
         peers,
         archive,

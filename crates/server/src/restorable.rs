@@ -15,10 +15,9 @@ const POLL: Duration = Duration::from_millis(100);
 /// Why a restore would fail, or lack something. `files` is what reading the archive's files has just shown.
 pub async fn archive_flaws(node: &Node, files: &NodeCheck) -> Vec<String> {
     let unread = files.error.as_ref().map(|error| format!("its files could not all be read: {error}"));
-    let (record, (missing, workpapers)) = tokio::join!(record_flaw(node), lacking(node));
+    let (record, missing) = tokio::join!(record_flaw(node), missing_blocks(node));
     let missing = (missing > 0).then(|| format!("it lacks {missing} certified blocks"));
-    let workpapers = (workpapers > 0).then(|| format!("it lacks {workpapers} files of the registers of breaks"));
-    [record, unread, missing, workpapers].into_iter().flatten().collect()
+    [record, unread, missing].into_iter().flatten().collect()
 }
 
 async fn record_flaw(node: &Node) -> Option<String> {
@@ -35,15 +34,13 @@ async fn record_flaw(node: &Node) -> Option<String> {
     }
 }
 
-/// Certified blocks, and files of the workpapers.
-async fn lacking(node: &Node) -> (u64, usize) {
+async fn missing_blocks(node: &Node) -> u64 {
     let deadline = Instant::now() + UPLOAD_PATIENCE;
     loop {
         let view = node.ledger.view();
         let (missing, are_lost) = (view.unarchived_blocks(), view.losses_in(Span::new(0, Height::MAX)).count() > 0);
-        let workpapers = view.unarchived_workpapers();
-        if ((missing == 0 || are_lost) && workpapers == 0) || Instant::now() >= deadline {
-            return (missing, workpapers);
+        if missing == 0 || are_lost || Instant::now() >= deadline {
+            return missing;
         }
         sleep(POLL).await;
     }

@@ -24,10 +24,6 @@ const LACKS_THE_LOG: &str = "the archive was being mended, and may lack parts of
     shuts those out. Start the old cluster, and wait until `status` says `archived through W`. If the disks are lost, give \
     --accept-missing-blocks";
 
-const LACKS_WORKPAPERS: &str = "the archive lacks files of the registers of breaks that the old cluster's disks have, and \
-    nothing can make those again. Start the old cluster, and run `ledgerproof check` until it is clean. \
-    If the disks are lost, give --accept-missing-blocks";
-
 const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
     upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
 
@@ -62,7 +58,7 @@ pub struct Restore {
     /// Makes a copy of the cluster on a new prefix inside the archive, and leaves the old one alone
     #[arg(long, conflicts_with = "take_over")]
     rehearse: bool,
-    /// Restores the backup alone, when its archive is lost or it names none. Later changes, the registers of breaks and the query log are given up
+    /// Restores the backup alone, when its archive is lost or it names none. Later changes and the query log are given up
     #[arg(long, conflicts_with_all = ["wrapping_key", "take_over", "rehearse"])]
     accept_loss: bool,
     /// Even if the archive is an old copy, or the place that the backup names is gone. The changes that only a later one has are given up
@@ -102,7 +98,7 @@ impl Restore {
         let cluster =
             found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup).await?, ADMIN).await?;
         eprintln!(
-            "note: no archive was read, so this cluster lacks every change since the backup, revocations included, and every register of breaks"
+            "note: no archive was read, so this cluster lacks every change since the backup, revocations included"
         );
         Ok(cluster)
     }
@@ -221,7 +217,6 @@ impl Restore {
              Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. If the disks \
              are lost, give --accept-missing-blocks"
         );
-        ensure!(damage.workpapers_only_on_disks(state) == 0, LACKS_WORKPAPERS);
         ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         Ok(())
     }

@@ -130,7 +130,6 @@ fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -
         bytes,
         copies: copies.into_iter().map(replica).collect(),
         archived: None,
-        is_original: false,
     });
     Files { by_id, bytes, last_unlisted, reader_floor, ..Files::default() }
 }

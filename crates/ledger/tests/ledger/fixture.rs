@@ -212,7 +212,6 @@ impl Fixture {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Locate(work) => work.files(),
-            Work::Workpapers(append) => append.files(),
             Work::Accounts(work) => work.runs.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
@@ -225,7 +224,6 @@ impl Fixture {
             hash: B256::ZERO,
             bytes: 100,
             archived: archived(id),
-            is_original: false,
             copies: NODES.map(|on| self.receipt(on, id)).into(),
         };
         ids.into_iter().map(file).collect()

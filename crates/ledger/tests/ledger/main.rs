@@ -24,5 +24,4 @@ mod size;
 mod sums;
 mod tip;
 mod waiting;
-mod workpapers;
 mod zones;

@@ -6,7 +6,6 @@ mod backups;
 mod benchmarks;
 mod bodies;
 mod books;
-mod breaks;
 mod decoding;
 mod demo;
 mod disks;

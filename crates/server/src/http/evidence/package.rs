@@ -1,8 +1,7 @@
-//! A closed period's package, as one ZIP file: a certificate for each fund, two indexes, the breaks and the signed manifest.
+//! A closed period's package, as one ZIP file: a certificate for each fund, two indexes and the signed manifest.
 
 use super::issuer::{CutOffs, Issuer, secret};
 use super::packing::{Packed, Packer};
-use super::schedule::Scheduled;
 use super::{Kind, ROW_BYTES, report};
 use crate::http::App;
 use crate::http::admitting::Pass;
@@ -61,15 +60,14 @@ pub struct PackageOrder {
     /// The texts of more certificates of this period and these funds, such as reconciliations.
     #[serde(default)]
     include: Vec<String>,
-    /// It is ignored: a package names the user who made it.
-    #[expect(dead_code, reason = "programs that were written for 0.6.0 send it")]
+    /// A name for the manifest and the index.
     preparer: Option<String>,
 }
 
 /// A closed period's package.
 #[utoipa::path(post, path = "/v1/package", request_body = PackageOrder, responses(
     (status = OK, content_type = "application/zip", description = "A certificate for each fund, `index.html`, \
-        `index.csv`, `breaks.csv` and its attachments if a reconciliation was saved, and the signed `manifest.json`."),
+        `index.csv` and the signed `manifest.json`."),
     ApiError,
 ))]
 pub async fn package(
@@ -92,19 +90,7 @@ pub async fn package(
     let cut_offs = CutOffs::of(&extent, from_block);
     let blank = issuer.draft(&node, &bound, cut_offs, period.log_size, None).await?;
     let (secret, memory, manifest) =
-        (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, caller.user.name.clone()));
-
-    let Scheduled { list, table, attachments } = scheduled(&node, &caller, &bound, &subjects, &memory).await?;
-    let attachments = stream::iter(attachments).then({
-        let (node, view) = (node.clone(), bound.view.clone());
-        move |(name, id)| {
-            let (node, view) = (node.clone(), view.clone());
-            async move {
-                let file = node.workpapers.file(&view, id).await?;
-                long_work(file.len() / WRITTEN_ROW_BYTES, move || Packed::other(name, &file)).await
-            }
-        }
-    });
+        (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, order.preparer.clone()));
 
     let mut names = FileNames::default();
     let files = Vec::from_iter(subjects.into_iter().map(|subject| (names.take(&title(&subject)), subject)));
@@ -118,7 +104,7 @@ pub async fn package(
     .await?;
     let (stamp, packer) = (
         bound.stamp(),
-        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), list, memory.clone()),
+        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), memory.clone()),
     );
     let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, rules, memory });
     let certificates = stream::iter(files).map(move |(name, subject)| {
@@ -128,23 +114,10 @@ pub async fn package(
     });
     let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
     let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
-    let files = certificates.chain(stream::iter(table).map(Ok)).chain(attachments);
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
-    let export = Export::prepare(packer.pack(files.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
+    let export =
+        Export::prepare(packer.pack(certificates.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(stamp, export.send("application/zip")))
-}
-
-/// The breaks that saved runs have found in these funds, at the period's last block.
-async fn scheduled(node: &Node, caller: &Caller, bound: &Bound, of: &[Subject], memory: &Account) -> Result<Scheduled> {
-    let funds = HashSet::<&str>::from_iter(of.iter().filter_map(|subject| match subject {
-        Subject::Fund(name) => Some(name.as_str()),
-        Subject::Wallet(_) => None,
-    }));
-    let read = |reader: workpapers::Reader| Ok(reader.schedule(bound.block_hash, |fund| funds.contains(fund)));
-    let (schedule, stamp) = (node.workpapers.read(&caller.view, &caller.user, read).await?, bound.stamp());
-    let _held =
-        memory.try_hold(memory.capped(2 * schedule.breaks.iter().map(workpapers::Row::bytes).sum::<usize>()) / 2)?;
-    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, stamp)).await
 }
 
 impl PackageOrder {
@@ -189,7 +162,7 @@ fn title(subject: &Subject) -> String {
 }
 
 /// One that lists no file yet.
-fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, preparer: String) -> Manifest {
+fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, prepared_by: Option<String>) -> Manifest {
     let [after_ms, _] = extent.cut_offs();
     Manifest {
         period: name.to_string(),
@@ -197,7 +170,7 @@ fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, prep
         after_ms,
         closed_ms: closed_at.as_millisecond().unsigned_abs(),
         issued_ms: Preparation::now(None).time_ms,
-        prepared_by: Some(preparer),
+        prepared_by,
         funds_version: terms.funds_version.0,
         tokens_version: terms.tokens_version.0,
         decoder_version: terms.decoder_version.0,

@@ -59,7 +59,7 @@ pub struct Matched {
 
 impl Matched {
     pub async fn new(node: &Node, asked: &Asked<Question>, upload: BooksUpload, memory: &Account) -> Result<Self> {
-        let (Asked { question, file: params, policy, matching, .. }, caller) = (asked, &upload.caller);
+        let (Asked { question, file: params, policy, matching }, caller) = (asked, &upload.caller);
         let (ask, fund) = (question.ask(caller, None), question.fund.as_deref());
         let mut extent = question.extent(node, caller).await?;
         let terms = matching.terms(node, caller, question, &extent).await?;
