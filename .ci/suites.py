@@ -81,6 +81,10 @@ class Checks:
             for target in package["targets"]
             if target["test"]
         }
+        self._binaries = {
+            Path(package["manifest_path"]).parent: [it["name"] for it in package["targets"] if "bin" in it["kind"]]
+            for package in metadata["packages"]
+        }
         self.listed: list[str] = []
         """The name of each test that was found, wanted or not."""
 
@@ -102,23 +106,27 @@ class Checks:
         self._built[name] = message["executable"]
         return [name]
 
+    def _needs(self, program: str) -> frozenset[str]:
+        """A test may start its crate's binaries, which Cargo can link later than the test."""
+        return frozenset(f"program {name}" for name in [program, *self._binaries[self._programs[program]]])
+
     def install(self) -> Suite:
         return Suite("install", frozenset(), lambda: [Job("install", [".ci/install"], 0, math.inf)])
 
     def plain(self) -> Iterator[Suite]:
         """What `cargo test` runs."""
         for program in self._programs:
-            yield Suite(program, frozenset([f"program {program}"]), partial(self._tests, program, program))
+            yield Suite(program, self._needs(program), partial(self._tests, program, program))
         yield self._single("doc", shlex.split("cargo test --locked --quiet --doc"), ["build"])
         yield self._single("runner", ["python3", "-B", "-m", "unittest", "discover", ".ci"], [])
 
     def others(self) -> Iterator[Suite]:
         """What needs more than Rust and Python, or repeats tests with slow syncs."""
         for program in self._programs:
-            name, needs = f"ignored/{program}", frozenset([f"program {program}", "install"])
+            name, needs = f"ignored/{program}", self._needs(program) | {"install"}
             yield Suite(name, needs, partial(self._tests, name, program, ["--ignored"]))
         for program in SLOWED:
-            yield Suite(f"slow/{program}", frozenset([f"program {program}"]), partial(self._slowed, program))
+            yield Suite(f"slow/{program}", self._needs(program), partial(self._slowed, program))
         yield from self._on_clusters()
         yield from self._lints()
 
