@@ -62,3 +62,11 @@ Reads and funds' sums are not in the simulation, since they call other nodes. Th
 Only the scenarios with the Python checker asked about a wallet in no fund, or a new fund, and its imports have at most eight rows.
 So no fault met a fund whose stored sums were being built. Every other scenario now asks about such wallets, and imports copies of the
 median and the largest fund while its faults last. A copy has a known fund's rows, so the oracle needs no history of imports.
+
+## The independent test
+
+A tester who had not written the index compared a release build of 358d4ba7, with the bug fixes of that day, against 0.6.0 and an oracle of their own over JSON-RPC. **No answer differed, of about 3,000.** The chains had 2M to 10M events, with made-up events of every form,
+funds of 1 to 3,800 rows, a wallet with 640 stakes, and one in 150 funds. Warnings' counts were compared with 0.6.0 only.
+
+It covered new and replaced funds, new ABIs and earlier decoders, kills and pauses during backfill, a wiped store, flipped bits, forks at a live tip, upgrades with kills and no source, and restores.
+It did not cover disputes, discards by an audit, echoes, packages, more than five nodes or separate roles, and did not confirm that a kill landed inside a large merge.

@@ -1,5 +1,7 @@
 # A register of breaks
 
+*This is not in the product. It was built as far as ea0f8a8e, and 23c4a847 took it out, since an independent test got wrong packages from it. Reverting that commit brings it back. [The finds](#the-independent-test) are at the end.*
+
 ## The problem
 
 A trial as an auditor ended at "Breaks: 2". Nothing kept a reconciliation, or who had explained and approved its breaks. Such records are the first data here that is
@@ -60,3 +62,25 @@ Nodes could read each entry as it is recorded, which would end that miss. But ev
 
 A backup names the archive and holds no entries, since attachments may come to many gigabytes. So `restore --accept-loss` gives the registers up, as it does the query log.
 One file of entries that is lost from all three stores and the archive makes every register unreadable, since later entries refer to earlier ones by number.
+
+## The independent test
+
+A tester who had not written it read the code and tried ea0f8a8e for a quarter of an hour. Each find showed at least twice, and not without its trigger.
+
+| | Find | Steps | Cause |
+|---|---|---|---|
+| 1 | A package calls an open break cleared | Leave a payment unrecorded, and save the transactions of the period. Save the same books again with a later `--after`, or save one half-year after the other | Neither `save` in `run.rs` nor `schedule` in `listing.rs` reads a run's first block |
+| 2 | A restatement changes the first period's breaks | Save at a period, add a missing wallet, close the same dates under a new name, and save there. The first package says `cleared` | `schedule` picks runs by their block's hash, and not by their versions |
+| 3 | A PostgreSQL password can save, explain and approve | Use the token of `POST /v1/password` on `/v1/breaks/ID/approval` | `ledger/src/sessions.rs` only lowers its role to analyst, and analysts could not write before |
+| 4 | A download by hash gives another file | Attach a file, and a second whose name is the first one's SHA-256 | `attachment` in `listing.rs` takes a name or a hash, and the last match wins |
+| 5 | A nightly run undoes a year end's sign-off | Approve a break, let a run at a later block clear it, and save the same books at the period again. The package says `open`. An explanation of an equal difference at another block also replaces the approved one | A break has one standing across all blocks |
+| 6 | Reordered books add breaks | Against a receipt of 100, save rows of 60, 40 and 7, and then of 60, 7 and 40 | The matcher needs split rows to be adjacent |
+| 7 | One lost file of entries stops every package | Lose the disks and the newest pack, and restore with `--accept-missing-blocks`. It exits 0 with no note | `scheduled` in `package.rs` loads all entries, and nothing gives them up |
+
+Finds 1, 2 and 5 have one cause: a break's standing belongs to the register, where it should belong to what was compared, which is the blocks and the versions. That needs a change of the model, and no patch.
+
+Smaller finds: `breaks list --new --fund` exits 0 once another fund's run is saved. A repeated save gives fresh `breaks` beside the first `saved`. CSV output passes ESC through, and tables pass U+202E.
+A backup holds no register, so `restore --accept-loss` loses them all. The first page on a node that has not read a run of 100,000 breaks took 608 ms.
+
+**What held.** No acknowledged entry was lost or doubled under kills, pauses, older or empty disks, a lost zone, a lost or older archive, or restores, with each explanation sent twice at once. Nobody could approve their own explanation,
+and limits on funds held in lists, files, SQL and packages. The console, sign-in through a provider, power loss and disputes were not tried.

@@ -127,3 +127,6 @@ the upload is the one that is refused. 32 further runs, up to twenty at once, pa
 **The test that failed only on a new machine** ran `python3` from `PATH`, where `.ci/run` had put its own environment first. But the queue is itself Python, started before that environment exists, and
 pyenv's shim puts its own interpreter first for all children. The earlier runs had passed because their shell already had another environment with the packages. The test now names its interpreter.
 A run shows nothing of a fresh machine unless its shell is fresh too.
+
+**Two tests failed once, with ledgers that could not restart,** in a folder that held an earlier build. Both began ten seconds before Cargo linked the new `ledgerproof`, so the old binary wrote their data and the new one,
+whose unreleased format differed, read it. The queue started a test as soon as its own program was linked. It now also waits for the crate's binaries. Each test passed three times afterwards.
