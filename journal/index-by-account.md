@@ -43,3 +43,25 @@ and equal positions are paired when a fund is summed. The price is that saved su
 
 - **"A short scan is better than a wait."** The first whole backfill took 97 CPU-s for 30M events, against 38 in 0.6.0. When W was reached, all 5,000 funds were asked while the last runs were still in workers' memory.
   Each scan was short by itself, so none waited, and together they took 40 CPU-s. A question now waits for runs before any scan of over 32 pages, and the same backfill took 56.
+- **"The index will cost about 300 ns an event, and funds' postings will give 200 back."** See below: the net cost is 550 ns on the dense profile, and more with a million contracts.
+- **"It will be less code."** About 8,300 lines of source went, and 15,000 came, with their unit tests.
+
+## The first whole figures
+
+[docs/performance.md](../docs/performance.md#with-the-index-by-account) has the medians. These are the runs, of 5b27cc19 against 0.6.0 at 100M events, for the seeds 9101, 9102 and 9103. Every answer was right.
+
+| | 0.6.0 | 5b27cc19 |
+|---|---|---|
+| Dense, thousand events per CPU-second | 968, 1,108, 1,012 | 618, 712, 650 |
+| Seconds until W; from there to all holdings | 16, 11, 21; 1.5, 0.6, 0.4 | 29, 25, 29; 4.3, 3.6, 4.4 |
+| `million-contracts`, thousand events per CPU-second | 1,012, 1,034, 1,027 | 550, 408, 381 |
+| Seconds until W; from there to all holdings | 21, 20, 21; 0.8, 0.6, 0.6 | 32, 24, 23; 5.8, 11.1, 13.2 |
+
+So wallets are about 15 times cheaper at the median and 270 times at the 99th percentile, and the main number is worse by a third to over a half. What is known of that, worst first:
+
+1. **The closing answers, with a million contracts.** The rate falls as the time after W grows. Questions wait 5 s for stored sums, and then sum directly, which starves the jobs. That is read from the times, and was [profiled only on twelve nodes](account-runs.md).
+2. **Collecting, sorting and reading back** take about 240 ns, and filling `Transfers` for every event an estimated 25 to 40 more ([account-format](account-format.md)). A merge takes 100.
+3. **Copies** grow with the bytes, by 55 to 70%. On small nodes the first runs are small, so they are merged and written twice: a 30M backfill on six cores merged for 11 s after the last answer.
+4. **Page faults** took 250 ns an event in the first profile, on a machine whose memory had not been touched.
+
+None of the savings that were planned to pay for the index has been tried: encrypting once, reusing buffers, legs straight from the columns, and dropping transfers' parties from the locator. SQL still finds a sender's pages through the locator.
