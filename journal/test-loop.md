@@ -104,6 +104,7 @@ Its probe and its upload together need more than the user may hold, so the probe
 | bf0e0857, from a clean clone, on an idle machine | 32 | 934 | 23,500 | Passed. The build took 372 s and 5,350 CPU-s |
 | b980ff45, likewise | 32 | 793 | | Passed |
 | b980ff45, on a new machine | 32 | 779 | 19,200 | One test failed, for lack of a Python package |
+| c9bd6f38, with the index by account, from a clean clone, beside a tester | 28 | 1,137 | 27,000 | Passed |
 
 **Twelve minutes is missed.** The arithmetic took CPU-seconds from a machine that was half idle. With all 32 virtual cores busy, the same jobs take a fifth to a quarter more, and 23,500 alone fill 735 s. The load reached 88.
 So the order of jobs has little left to give, and the CPU time must fall. The build, the end-to-end tests, the two SQL suites, the simulation and clippy are over half of it. Building DataFusion's hottest crates with
