@@ -120,19 +120,37 @@ pub fn recall_or_read_holdings(body: &[u8]) -> Result<Answer> {
     known.map_or_else(|| read_holdings(body).inspect(|answer| _ = READ.lock().insert(hash, answer.clone())), Ok)
 }
 
-fn read_holdings(body: &[u8]) -> Result<Answer> {
-    #[derive(Deserialize)]
-    struct Holding<'a> {
-        token: &'a str,
-        token_id: Option<&'a str>,
-        amount: &'a str,
-    }
+#[derive(Deserialize)]
+struct Holding<'a> {
+    token: &'a str,
+    token_id: Option<&'a str>,
+    amount: &'a str,
+}
+
+fn parse_holdings(body: &[u8]) -> Result<Body<Holding<'_>>> {
     let body: Body<Holding<'_>> = serde_json::from_slice(body)?;
     body.check_distinct(|row| (row.token, row.token_id))?;
     ensure!(body.rows.iter().all(|row| row.amount != "0"), "a balance of zero is listed");
-    let sum =
-        body.rows.iter().map(|row| fingerprint(row.token, row.token_id, row.amount)).sum::<Result<Fingerprint>>()?;
+    Ok(body)
+}
+
+fn sum_holdings<'a>(rows: impl Iterator<Item = &'a Holding<'a>>) -> Result<Fingerprint> {
+    rows.map(|row| fingerprint(row.token, row.token_id, row.amount)).sum()
+}
+
+fn read_holdings(body: &[u8]) -> Result<Answer> {
+    let body = parse_holdings(body)?;
+    let sum = sum_holdings(body.rows.iter())?;
     Ok(body.answer(sum))
+}
+
+/// Also gives the fingerprint of what should be the first page, whatever the order of the rows.
+pub fn read_first_page_of_whole(body: &[u8]) -> Result<(Answer, Fingerprint)> {
+    let mut body = parse_holdings(body)?;
+    // Lower-case hex sorts as its bytes do, and the shortest decimals by their length first.
+    body.rows.sort_by_key(|row| (row.token, row.token_id.map(|id| (id.len(), id))));
+    let (sum, page) = (sum_holdings(body.rows.iter())?, sum_holdings(body.rows.iter().take(PAGE_ROWS))?);
+    Ok((body.answer(sum), page))
 }
 
 /// Of a wallet, which nothing joins or leaves.

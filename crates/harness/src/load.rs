@@ -122,7 +122,8 @@ pub struct Sample {
 impl Sample {
     pub fn of(oracle: &Oracle) -> Self {
         let mut wallets = oracle.sampled_wallets();
-        let busiest = wallets[wallets.len().saturating_sub(BUSIEST_WALLETS)..].to_vec();
+        let sampled = || wallets[wallets.len().saturating_sub(BUSIEST_WALLETS)..].to_vec();
+        let busiest = Some(oracle.learnt_wallets()).filter(|learnt| !learnt.is_empty()).unwrap_or_else(sampled);
         wallets.shuffle(&mut rand::rng());
         Self {
             wallets,

@@ -118,6 +118,16 @@ enum Command {
     Check(Check),
     /// Works out a history's answers from the generator, and saves them.
     Oracle(OracleCommand),
+    /// Learns first pages for a brief oracle, from the whole answers of a running cluster that match its fingerprints.
+    Pages {
+        #[command(flatten)]
+        remote: Remote,
+        /// A file from `harness oracle`.
+        #[arg(long)]
+        oracle: PathBuf,
+        #[arg(long)]
+        out: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -144,6 +154,9 @@ struct Remote {
     /// Asks for funds' holdings without their items.
     #[arg(long)]
     no_items: bool,
+    /// A file from `harness pages`, for a brief oracle.
+    #[arg(long)]
+    pages: Option<PathBuf>,
 }
 
 /// Where a benchmark runs: on a cluster of its own, or with --oracle on a running one.
@@ -224,6 +237,9 @@ struct OracleCommand {
     /// The most wallets of no fund to follow.
     #[arg(long, default_value_t = SAMPLED_WALLETS)]
     wallets: usize,
+    /// The wallets of a further fund that a brief oracle follows, for `harness onboarding` to import.
+    #[arg(long, default_value_t = 0)]
+    giant: usize,
     #[arg(long, default_value = "full")]
     detail: Detail,
     #[arg(long)]
@@ -290,13 +306,21 @@ async fn execute(command: Command) -> Result<()> {
             print!("{report}");
             Ok(())
         }
-        Command::Oracle(OracleCommand { profile, dir, marks, wallets, detail, out }) => {
+        Command::Oracle(OracleCommand { profile, dir, marks, wallets, giant, detail, out }) => {
             let simulator = Simulator::load_unprepared(profile, &dir)?;
             let funds = Funds::parse(&simulator.funds_csv())?;
             let is_ethereum = simulator.profile().ethereum;
             ensure!(detail == Detail::Full || !is_ethereum, "a chain in Ethereum's format needs a full oracle");
             let grid = Grid::spread(simulator.history_blocks(), marks);
-            Oracle::from_generator(&simulator, funds, grid, detail, wallets)?.save(&out)
+            match detail {
+                Detail::Full => Oracle::from_generator(&simulator, funds, grid, detail, wallets)?.save(&out),
+                Detail::Brief => Oracle::of_long_history(&simulator, funds, grid, wallets, giant)?.save(&out),
+            }
+        }
+        Command::Pages { remote, oracle, out } => {
+            let mut oracle = Oracle::load(&oracle)?;
+            oracle.learn_pages(&remote.clients()?).await?;
+            oracle.save_pages(&out)
         }
     }
 }
@@ -344,6 +368,7 @@ impl Remote {
         if self.no_items {
             oracle.drop_items();
         }
+        self.pages.iter().try_for_each(|pages| oracle.load_pages(pages))?;
         Ok(oracle)
     }
 }

@@ -7,7 +7,7 @@ use crate::check::{Latency, Timing};
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::{Detail, Oracle};
+use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
 use crate::record::{Exchange, exchanges, now};
 use crate::rpc::Rpc;
@@ -60,11 +60,11 @@ pub struct Options {
 }
 
 impl Options {
-    /// A brief oracle can judge only a fund's whole holdings.
+    /// A brief oracle can judge only a fund's whole holdings, until it has learnt their first pages.
     fn plan(&self, oracle: &Oracle) -> Plan {
         let mix = MIX.map(|(kind, share)| (kind, share * self.rate)).into_iter().chain([(Kind::Scan, self.scans)]);
         let mut mix = BTreeMap::from_iter(mix.filter(|(kind, _)| !self.without.contains(kind)));
-        if oracle.detail() == Detail::Brief
+        if !oracle.judges_first_pages()
             && let Some(rate) = mix.remove(&Kind::FirstHoldings)
         {
             mix.insert(Kind::Holdings, rate);

@@ -8,8 +8,8 @@ use crate::check::Latency;
 use crate::client::{Client, Roaming};
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::{Detail, Oracle};
-use crate::question::{Outcome, Question, Subject};
+use crate::oracle::Oracle;
+use crate::question::{Answer, Outcome, Question, Subject};
 use crate::record::{exchanges, now};
 use crate::wait::within;
 use anyhow::{Context, Result, ensure};
@@ -38,7 +38,7 @@ pub struct Options {
     /// New funds, each imported alone and then corrected once.
     #[arg(long, default_value_t = 150)]
     imports: u32,
-    /// The wallets of the giant fund, if the oracle has so many.
+    /// The wallets of the giant fund, if the oracle has so many. One that has a giant of its own gives that.
     #[arg(long, default_value_t = 40_000)]
     giant: usize,
     /// The time over which they arrive.
@@ -60,13 +60,14 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     clients[0].certified(oracle.grid().through).await?;
     let target = Target::of_oracle(clients, oracle);
     let importer = Importer { nodes: Roaming::new(clients)?, oracle, wallets: &target.sample.wallets };
-    let (run, giant_wallets) = (rand::random::<u32>(), options.giant.min(importer.wallets.len()));
+    let giant_fund = oracle.giant().map_or_else(|| importer.choose(options.giant), Ok)?;
+    let (run, giant_wallets) = (rand::random::<u32>(), giant_fund.0.len());
     let at = |share: f64| tokio::time::sleep(Duration::from_secs(options.seconds).mul_f64(share));
     let onboard = async |nth: u32| {
         at(f64::from(nth) / f64::from(options.imports)).await;
-        let [first, second] = [(); 2].map(|()| ORDINARY_WALLETS.powf(rand::random()) as usize);
+        let [first, second] = [(); 2].map(|()| importer.choose(ORDINARY_WALLETS.powf(rand::random()) as usize));
         let name = format!("new-{run:08x}-{nth}");
-        anyhow::Ok([importer.import(first, &name).await?, importer.import(second, &name).await?])
+        anyhow::Ok([importer.import(first?, &name).await?, importer.import(second?, &name).await?])
     };
     let others = async {
         at(0.25).await;
@@ -80,9 +81,9 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
             cluster.and_then(|cluster| cluster.nodes.last()).inspect(|node| node.process.kill());
         };
         let name = format!("giant-{run:08x}");
-        tokio::join!(importer.import(giant_wallets, &name), kill).0
+        tokio::join!(importer.import(giant_fund, &name), kill).0
     };
-    let funds = if oracle.detail() == Detail::Full { Kind::FirstHoldings } else { Kind::Holdings };
+    let funds = if oracle.judges_first_pages() { Kind::FirstHoldings } else { Kind::Holdings };
     let mix = [(funds, 1.0 - WALLET_SHARE), (Kind::Wallet, WALLET_SHARE)].into();
     let plan = Plan { rate: options.rate, mix, seed: rand::random(), ..Plan::default() };
     let (mut slowest, mut giant) = (Duration::ZERO, Duration::ZERO);
@@ -128,9 +129,15 @@ struct Importer<'a> {
 }
 
 impl Importer<'_> {
-    /// Gives `name` so many wallets, and times from then until its whole holdings come back.
-    async fn import(&self, wallets: usize, name: &str) -> Result<Duration> {
+    /// Up to so many wallets, and the right answer about their holdings.
+    fn choose(&self, wallets: usize) -> Result<(Vec<String>, Answer)> {
         let wallets = Vec::from_iter(self.wallets.choose_multiple(&mut rand::rng(), wallets).cloned());
+        let answer = self.oracle.answer_for_new_fund(&wallets).context("the oracle knows its sample")?;
+        Ok((wallets, answer))
+    }
+
+    /// Gives `name` the wallets, and times from then until its whole holdings come back.
+    async fn import(&self, (wallets, expected): (Vec<String>, Answer), name: &str) -> Result<Duration> {
         let rows = wallets
             .iter()
             .fold("fund,wallet\n".to_owned(), |rows, wallet| rows + name + "," + wallet + "\n")
@@ -148,8 +155,8 @@ impl Importer<'_> {
         let reply = within(ANSWER_LIMIT, "a new fund's holdings", || self.nodes.ask(ask)).await?;
         let waited = started.elapsed();
         let outcome = tokio::task::spawn_blocking(move || question.outcome(Ok(reply))).await?;
-        let expected = self.oracle.answer_for_new_fund(&wallets).map(Outcome::Answer);
-        ensure!(Some(&outcome) == expected.as_ref(), "the run is void: {name} gave {outcome:?}, not {expected:?}");
+        let expected = Outcome::Answer(expected);
+        ensure!(outcome == expected, "the run is void: {name} gave {outcome:?}, not {expected:?}");
         Ok(waited)
     }
 }

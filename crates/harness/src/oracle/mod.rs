@@ -3,10 +3,12 @@
 mod funds;
 mod history;
 mod items;
+mod pages;
 mod part;
 mod read;
 mod sample;
 mod tally;
+mod unlisted;
 mod wallet;
 
 pub use funds::Funds;
@@ -26,7 +28,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The first bytes of a saved oracle.
-const FILE_VERSION: &[u8] = b"ledgerproof oracle 5\n";
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 6\n";
 
 /// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +87,9 @@ pub struct Oracle {
     marks: BTreeMap<u64, Mark>,
     owners: BTreeMap<String, history::History>,
     sample: sample::Sample,
+    unlisted: unlisted::Unlisted,
+    #[serde(skip)]
+    pages: pages::Pages,
 }
 
 impl Oracle {
@@ -171,7 +176,10 @@ impl Oracle {
             from => self.marks.get(&(from - 1)),
         };
         let (wallets, at_end) = (&self.sample.wallets, Some(&self.sample).filter(|_| block == self.grid.through));
+        let learnt = |name: &String| self.pages.get(&(name.clone(), block)).map(Fingerprint::to_string);
         Some(match *subject {
+            Subject::Wallet { ref wallet } if !wallets.contains_key(wallet) => learnt(wallet)?,
+            Subject::FirstHoldings { ref owner } if self.detail == Detail::Brief => learnt(owner)?,
             Subject::Wallet { ref wallet } => {
                 wallets.get(wallet)?.balances(block).take(PAGE_ROWS).sum::<Fingerprint>().to_string()
             }

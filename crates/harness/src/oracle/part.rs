@@ -61,6 +61,8 @@ impl Part {
             marks: self.marks,
             owners: owners.collect(),
             sample: Sample::new(self.legs, self.transactions),
+            unlisted: Default::default(),
+            pages: Default::default(),
         }
     }
 }

@@ -249,6 +249,43 @@ fn one_amount_that_is_wrong_by_one_shows_in_just_the_answers_that_have_it() -> R
 }
 
 #[test]
+fn a_brief_oracle_follows_the_busiest_wallets_and_a_giant_apart_from_the_funds() -> Result<()> {
+    let dir = folder_of(DENSE)?;
+    let simulator = corvid_sim::Simulator::load(dir.path().join("profile.toml"), &dir)?;
+    let (funds, grid) = (Funds::parse(&simulator.funds_csv())?, Grid { through: 639, every: 101 });
+    let brief = Oracle::of_long_history(&simulator, funds.clone(), grid, 10, 50)?;
+    assert_eq!(brief.owners(), funds.names());
+    assert_eq!(brief.unlisted.busiest.len(), BUSIEST_WALLETS);
+
+    let ((wallets, answer), mut listed) = (brief.giant().unwrap(), funds);
+    assert_eq!(wallets.len(), 50);
+    wallets.iter().try_for_each(|wallet| listed.add("giant", wallet, 0, None))?;
+    brief.unlisted.busiest.keys().try_for_each(|wallet| listed.add(wallet, wallet, 0, None))?;
+    let full = Oracle::from_generator(&simulator, listed, grid, Detail::Full, 0)?;
+    let holdings = |owner: &str| full.answer(&Subject::Holdings { owner: owner.into() }, 639).unwrap();
+    assert_eq!(answer, holdings("giant"));
+    for (wallet, history) in &brief.unlisted.busiest {
+        assert_eq!(history.fingerprint(639).to_string(), holdings(wallet).summary);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_page_of_a_whole_answer_has_its_lowest_assets() -> Result<()> {
+    let ids = || std::iter::once(None).chain((1..1200u32).map(Some));
+    let rows =
+        ids().map(|id| serde_json::json!({"token": wallet(7), "token_id": id.map(|id| id.to_string()), "amount": "3"}));
+    let holdings = Vec::from_iter(rows.rev());
+    let body = serde_json::json!({"certified": true, "block": 1, "block_hash": "0x", "holdings": holdings});
+    let (answer, page) = crate::lists::read_first_page_of_whole(body.to_string().as_bytes())?;
+    let token = const_hex::decode(wallet(7))?;
+    let of = |id: Option<u32>| Fingerprint::of(&token, id.map(UBig::from).as_ref(), &UBig::from(3u8));
+    assert_eq!(page, ids().take(PAGE_ROWS).map(of).sum());
+    assert_eq!(answer.summary, ids().map(of).sum::<Fingerprint>().to_string());
+    Ok(())
+}
+
+#[test]
 fn a_fingerprint_tells_apart_assets_signs_and_wrapped_amounts() {
     let of = |token, id: Option<u8>, amount| Fingerprint::of_balance(&[token; 20], id.map(UBig::from).as_ref(), amount);
     let five = || IBig::from(5);

@@ -1,0 +1,1 @@
+"""Runs the main job, questions and faults on many machines, and says where the time went."""
