@@ -50,7 +50,7 @@ def main() -> None:
     parser.add_argument("--host", default="", help="this machine, as the layout names it")
     parser.add_argument("--at", type=float, default=time.time(), help="the Unix time at which the step begins")
     parser.add_argument("--skip", action="append", default=[], help="a zone or a host that `ask` leaves alone")
-    parser.add_argument("--out", type=Path, help="the folder that `collect` writes, and that `report` reads")
+    parser.add_argument("--logs", type=Path, help="the folder that `collect` writes, and that `report` reads")
     options, for_harness = parser.parse_known_args()
     machine = Machine(layout := Layout.read(options.layout), options.host)
     is_node, is_client = machine.host in layout.names(), machine.host == layout.client
@@ -75,13 +75,13 @@ def main() -> None:
         case "restore" if is_client:
             cluster.restore(machine)
         case "collect":
-            sampling.collect(machine, options.out)
+            sampling.collect(machine, options.logs)
         case "stop":
             for path in machine.folder.glob("*.pid"):
                 machine.signal(path.stem, signal.SIGKILL)
                 path.unlink()
         case "report":
-            report.show(layout, options.out)
+            report.show(layout, options.logs)
         case step if step in SERVICES:
             SERVICES[step](machine)
 
