@@ -1143,6 +1143,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |
 | Tests that a stall of the tip can fail, and the fault `withhold` | Fixed in the tests | [tests-that-a-busy-machine-fails](bugs/tests-that-a-busy-machine-fails.md) | The tests themselves |
 | Writing an archive takes the test's addresses | Fixed in the tests | [archive-writer-takes-the-tests-addresses](bugs/archive-writer-takes-the-tests-addresses.md) | None |
+| Reading ahead lands in a count of bytes | Fixed in the tests | [reading-ahead-lands-in-a-count](bugs/reading-ahead-lands-in-a-count.md) | The tests themselves |
 
 ## Others
 

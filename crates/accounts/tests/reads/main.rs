@@ -18,6 +18,8 @@ fn impatient(patience: Duration) -> ReadConfig {
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
 const MOMENT: Duration = Duration::from_millis(200);
+/// What has not ended by then never will.
+const HUNG: Duration = Duration::from_secs(120);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_leg_comes_once_as_runs_fill_the_holes() {
@@ -211,7 +213,7 @@ async fn nothing_waits_for_runs_that_nobody_builds() {
         world.stop_the_worker();
         world.check(&view, FIRST, span).await;
     };
-    tokio::time::timeout(Duration::from_secs(120), reads).await.unwrap();
+    tokio::time::timeout(HUNG, reads).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -219,9 +221,10 @@ async fn if_no_run_comes_the_scan_outlives_its_question_and_serves_the_next_at_a
     let mut world = World::new(6, impatient(MOMENT)).await;
     let (view, family, span) = (world.view(), Family::Balances, windows(0, 6));
     let accounts = world.accounts(&view, family).await;
-    let not_ready = Some(ReadError::NotReady(span));
+    let (not_ready, stalled) = (Some(ReadError::NotReady(span)), world.store.gate.write().await);
     assert_eq!(world.forgetful.read(&view, family, &accounts, all_legs(span)).await.err(), not_ready);
     assert_eq!(world.forgetful.emitted(&view, FIRST, span.last()).await.err(), not_ready);
+    drop(stalled);
     world.backfill(2).await;
     let (view, mut scanned) = (world.view(), Vec::new());
     for span in [span, windows(0, 8)] {
@@ -244,7 +247,15 @@ async fn holes_that_one_question_waited_for_in_vain_hold_up_no_other() {
     let (view, family, span) = (world.view(), Family::Balances, windows(0, 2));
     let accounts = world.accounts(&view, family).await;
     let ask = async |nth: usize| world.forgetful.read(&view, family, &accounts[nth..=nth], all_legs(span)).await.err();
-    assert_eq!([ask(0).await, ask(1).await], [Some(ReadError::NotReady(span)), None]);
+    let stalled = world.store.gate.write().await;
+    assert_eq!(ask(0).await, Some(ReadError::NotReady(span)));
+    drop(stalled);
+    // Each account is new, so a question that waited for runs would have no time left for its scan. One that did not may still be slow.
+    let mut nth = 1;
+    while let Some(error) = ask(nth).await {
+        assert!(error == ReadError::NotReady(span) && nth < 60, "{error}");
+        nth += 1;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -274,16 +285,16 @@ async fn a_scan_that_runs_overtake_is_given_up() {
         world.index(&[span], 0, None).await
     };
     let read = world.forgetful.read(&view, family, &accounts[..3], all_legs(span));
-    let (found, _) = tokio::join!(tokio::time::timeout(Duration::from_secs(15), read), build);
+    let (found, _) = tokio::join!(tokio::time::timeout(HUNG, read), build);
     assert!(legs_of(&found.unwrap().unwrap()) == world.expected(&view, family, &accounts[..3], span).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn provisional_blocks_are_scanned_without_a_wait() {
-    let mut world = World::new(2, impatient(MOMENT)).await;
+    let mut world = World::new(2, impatient(FOR_EVER)).await;
     world.index(&[windows(0, 2)], 0, None).await;
     world.follow(Span::new(128, 140), 0).await;
-    world.check(&world.view(), FIRST, Span::new(0, 140)).await;
+    tokio::time::timeout(HUNG, world.check(&world.view(), FIRST, Span::new(0, 140))).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

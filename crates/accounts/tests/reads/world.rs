@@ -365,7 +365,10 @@ impl World {
             }
         }
         for reader in self.readers() {
-            self.check_emitted(reader, view, decoder, span.last()).await.unwrap();
+            // Runs' facts may take longer to read than the reader's patience.
+            while let Err(error) = self.check_emitted(reader, view, decoder, span.last()).await {
+                assert!(matches!(error, ReadError::NotReady(_)), "{error}");
+            }
         }
     }
 

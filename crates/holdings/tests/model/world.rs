@@ -76,6 +76,7 @@ pub enum Layout {
     /// The first three nodes hold every file, and all nodes have the same view.
     Even,
     /// The same, and no work is begun twice however slow the machine, or forgotten, so that reads can be counted.
+    /// No node is listed with the query role, since such a node reads the emitters ahead, whenever it gets to them.
     Patient,
     /// Files are scattered over all nodes. Most see the ledger late: they do their share, but take no questions. One
     /// begins every call's work twice.
@@ -184,7 +185,8 @@ impl World {
         let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
         let stores = if seed.is_multiple_of(2) { 0 } else { 8 };
         let further = FURTHER_STORES.map(|name| (name, STORE)).into_iter().take(stores);
-        for (name, roles) in ["a", "b", "c"].map(|name| (name, Roles::ALL)).into_iter().chain(further) {
+        let roles = Roles { query: layout != Layout::Patient, ..Roles::ALL };
+        for (name, roles) in ["a", "b", "c"].map(|name| (name, roles)).into_iter().chain(further) {
             let (listener, address) = net::testing::listener().await;
             let node = NodeInfo { name: name.into(), address, zone: None, roles };
             ledgers
