@@ -35,6 +35,8 @@ pub trait Store: Send + Sync {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError>;
 
     /// A bulk [`Store::put`] to the stores that own `key`. So files with one key lie together, whoever writes them.
+    ///
+    /// Each store leads an equal stretch of all 64-bit numbers, so keys must differ in their top bits.
     async fn put_keyed(&self, _key: u64, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
         self.put(files, Priority::Bulk).await
     }

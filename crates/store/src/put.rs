@@ -5,7 +5,7 @@ use crate::calls::Write;
 use crate::chunks::Sums;
 use crate::disk::{Batch, Stored};
 use crate::node::Local;
-use crate::placement::{names, write_order, zone_mates};
+use crate::placement::{names, owners, write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -141,12 +141,14 @@ impl Local {
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
         let mut set = match key {
-            Some(key) => self.owners(key),
+            Some(key) => names(&owners(&self.ledger.view().nodes, key)).cloned().collect(),
             None if is_large => self.choose_set(lease, parcel.size()).await,
             None => self.usual_set(),
         };
         // If the archive stands in for some of the set, each store is left out equally often.
-        set.sort_by_cached_key(|store| rendezvous_hash(key.unwrap_or(lease.0), store));
+        if key.is_none() {
+            set.sort_by_cached_key(|store| rendezvous_hash(lease.0, store));
+        }
         let (mut receipts, archived) = self.write_everywhere(&parcel, &sums, &set).await?;
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());

@@ -54,14 +54,6 @@ impl Local {
         self.fit_sets(&nodes, 0).first().map_or(Vec::new(), |set| names(set).cloned().collect())
     }
 
-    /// The set for files with `key`. Every node finds the same, and a new set takes over only its share of the keys.
-    pub fn owners(&self, key: u64) -> Vec<NodeName> {
-        let nodes = self.ledger.view().nodes.clone();
-        let set =
-            copy_sets(&nodes, &BTreeSet::new()).into_iter().min_by_key(|set| names(set).fold(key, rendezvous_hash));
-        set.map_or(Vec::new(), |set| names(&set).cloned().collect())
-    }
-
     /// The set whose stores were lately best placed to take `bytes`, of a few that depend on `lease`.
     pub async fn choose_set(&self, lease: Epoch, bytes: u64) -> Vec<NodeName> {
         let nodes = self.ledger.view().nodes.clone();

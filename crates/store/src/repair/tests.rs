@@ -1,7 +1,7 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
 use super::plan::{GRACE, RepairPlanner, Step};
-use crate::placement::{copy_sets, includes};
+use crate::placement::{copy_sets, includes, owners};
 use crate::refill::Refill;
 use ledger::{
     Command, CopyName, File, FileCopy, Health, Lease, NodeInfo, NodeName, Outcome, Request, Roles, State, Task, Work,
@@ -142,6 +142,19 @@ impl Model {
 
 fn name(nth: usize) -> NodeName {
     format!("n{nth:03}").as_str().into()
+}
+
+#[test]
+fn the_shards_of_an_index_fill_all_stores_alike_and_lie_in_two_zones() {
+    for (stores, shard_bits, most) in [(3, 3, 6), (9, 4, 4), (69, 5, 2), (69, 9, 16), (70, 9, 23), (190, 10, 17)] {
+        let (model, mut loads) = (Model::new(stores, 0), BTreeMap::<_, usize>::new());
+        for shard in 0..1u64 << shard_bits {
+            let pair = &owners(&model.state.nodes, shard << (64 - shard_bits))[..2];
+            assert_ne!(pair[0].info.zone, pair[1].info.zone);
+            pair.iter().for_each(|store| *loads.entry(&store.info.name).or_default() += 1);
+        }
+        assert!(loads.values().all(|&load| load <= most), "{stores} stores: {loads:?}");
+    }
 }
 
 #[test]

@@ -50,7 +50,7 @@ async fn files_with_one_key_go_to_one_set_whoever_writes_them() {
         String::from_iter(BTreeSet::from_iter(nodes_of(&cluster.store(writer).put_keyed(key, files).await.unwrap()[0])))
     };
     let mut sets = BTreeSet::new();
-    for key in 0..6 {
+    for key in (0..8).map(|nth| nth << 61) {
         let set = owners("a1", key).await;
         assert_eq!(owners("b2", key).await, set);
         sets.insert(set);
