@@ -85,8 +85,18 @@ pub struct AccountsWork {
     pub measured: Vec<Measured>,
 }
 
+/// The first facts about emitters that a family's runs list for all blocks below `end`, each once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EmitterTable {
+    pub end: Height,
+    pub facts: u64,
+    pub files: Vec<FileId>,
+    /// Of the runs that it was made from.
+    pub generation: IndexGeneration,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AccountRuns(OrdMap<Family, Runs>);
+pub struct AccountRuns(OrdMap<Family, Runs>, OrdMap<Family, EmitterTable>);
 
 impl AccountRuns {
     pub fn of(&self, family: Family) -> &Runs {
@@ -99,9 +109,20 @@ impl AccountRuns {
         self.0.iter().map(|(&family, runs)| (family, runs))
     }
 
-    /// Drops each run and merge that has a file which `is_gone`. Returns their files.
+    pub fn emitters(&self, family: Family) -> Option<&EmitterTable> {
+        self.1.get(&family)
+    }
+
+    /// Drops each run, merge and table that has a file which `is_gone`. Returns their files.
     pub(crate) fn drop_files(&mut self, is_gone: impl Fn(FileId) -> bool) -> Vec<FileId> {
-        self.drop_from_each(|_, runs| runs.drop_files(&is_gone))
+        let tables = self.drop_tables(|_, table| table.files.iter().copied().any(&is_gone));
+        [tables, self.drop_from_each(|_, runs| runs.drop_files(&is_gone))].concat()
+    }
+
+    fn drop_tables(&mut self, is_dropped: impl Fn(Family, &EmitterTable) -> bool) -> Vec<FileId> {
+        let dropped = self.1.iter().filter(|&(&family, table)| is_dropped(family, table));
+        let families = Vec::from_iter(dropped.map(|(&family, _)| family));
+        families.iter().filter_map(|family| self.1.remove(family)).flat_map(|table| table.files).collect()
     }
 
     fn drop_from_each(&mut self, drop: impl Fn(Family, &mut Runs) -> Vec<FileId>) -> Vec<FileId> {
@@ -181,7 +202,10 @@ impl State {
     }
 
     pub(crate) fn drop_unused_families(&mut self) {
-        let unused = Vec::from_iter(self.accounts.0.keys().copied().filter(|&family| !self.is_indexed(family)));
+        let kept = self.accounts.0.keys().chain(self.accounts.1.keys()).copied();
+        let unused = Vec::from_iter(kept.filter(|&family| !self.is_indexed(family)));
+        let tables = self.accounts.drop_tables(|family, _| unused.contains(&family));
+        self.files.unlist(tables, self.revision);
         let dropped = self.accounts.drop_from_each(|family, runs| match unused.contains(&family) {
             true => runs.discard_over(ALL_BLOCKS),
             false => Vec::new(),
@@ -223,6 +247,15 @@ impl State {
             }
         }
         Ok(replaced)
+    }
+
+    /// Returns the files of the table that it replaces.
+    pub(crate) fn commit_emitters(&mut self, family: Family, table: EmitterTable) -> Result<Vec<FileId>, Refusal> {
+        if table.generation != self.index_generation || !self.is_indexed(family) {
+            return Err(Refusal::Taken);
+        }
+        require!(table.end <= self.log.frontier, "block {} is not settled", self.log.frontier);
+        Ok(self.accounts.1.insert(family, table).map_or(Vec::new(), |earlier| earlier.files))
     }
 
     /// What a run over these settled blocks must add up to. Segments that had no fingerprint keep the one that was measured.
@@ -275,5 +308,7 @@ impl State {
         let dropped = self.sums.discard(reach);
         self.files.unlist(dropped, self.revision);
         self.index_generation = self.index_generation.next();
+        let tables = self.accounts.drop_tables(|_, _| true);
+        self.files.unlist(tables, self.revision);
     }
 }

@@ -244,6 +244,7 @@ pub enum Work {
     Accounts(Box<AccountsWork>),
     /// The file of a job on funds' sums.
     Sums(FileId),
+    Emitters(crate::accounts::EmitterTable),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ impl Work {
             Work::Locate(work) => work.files(),
             Work::Accounts(work) => work.runs.files(),
             Work::Sums(file) => vec![*file],
+            Work::Emitters(table) => table.files.clone(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
@@ -62,6 +63,7 @@ impl State {
             (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
             (Task::Accounts(family, task), Work::Accounts(work)) => self.commit_accounts(family, task, *work)?,
             (Task::Sums(job), Work::Sums(file)) => self.sums.commit(job, file)?,
+            (Task::Emitters(family), Work::Emitters(table)) => self.commit_emitters(family, table)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()

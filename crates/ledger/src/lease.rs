@@ -26,6 +26,8 @@ pub enum Task {
     Locate(RunTask),
     Accounts(Family, RunTask),
     Sums(crate::sums::JobId),
+    /// Write a family's table of emitters anew.
+    Emitters(Family),
 }
 
 impl Task {

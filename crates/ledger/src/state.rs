@@ -435,6 +435,7 @@ impl State {
             Task::Accounts(family, task) => self.is_indexed(*family) && self.accounts.of(*family).needs(*task),
             Task::Sums(job) => self.sums.jobs.contains_key(job),
             Task::Index(_) => !self.rules.indexes_by_account(),
+            Task::Emitters(family) => self.is_indexed(*family),
             Task::Copy | Task::Archive => true,
         };
         if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }

@@ -1,7 +1,7 @@
 //! Checks the facts about emitters. A run lists no false one, and leaves one out only if an earlier block shows the same.
 
 use super::{AuditError, Auditor, Events, loss};
-use crate::emitters::{Emitter, Fact, Sign};
+use crate::emitters::{Emitter, Fact, Sign, table};
 use crate::{Family, ReadError};
 use corvid::{Address, Height, Span};
 use itertools::Itertools;
@@ -64,8 +64,8 @@ impl Auditor {
     pub(super) async fn compare_facts(&self, view: &View, events: &Events) -> Result<(), AuditError> {
         let (span, own, wrong) = (events.span, events.clone(), Err(AuditError::Emitters(events.span)));
         let (shown, mut unlisted) = (Arc::new(blocking(move || Shown::of(&own)).await), Vec::new());
-        for (id, run, parts) in events.runs(view) {
-            let (listed, shown, cover) = (self.stored_facts(view, id, run).await?, shown.clone(), run.cover.clone());
+        for (_, run, parts) in events.runs(view) {
+            let (listed, shown, cover) = (self.stored_facts(view, run).await?, shown.clone(), run.cover.clone());
             let compare = move || {
                 let is_within = |spans: &[Span], it: &Fact| {
                     spans
@@ -80,15 +80,24 @@ impl Auditor {
             let Some(more) = blocking(compare).await else { return wrong };
             unlisted.extend(more);
         }
+        if let Some(table) = table::readable(view, events.family) {
+            let (listed, shown, end) = (self.table_facts(view, table).await?, shown.clone(), table.end);
+            let has_all = move || {
+                shown.bears_out(&listed, span) && shown.firsts().all(|it| it.block() >= end || implies(&listed, it))
+            };
+            if !blocking(has_all).await {
+                return wrong;
+            }
+        }
 
         let (runs, so_far) = (view.accounts.of(events.family), Span::new(0, span.end));
         let mut has_all = runs.uncovered(so_far).next().is_none();
         let earlier = runs.by_id.iter().filter(|(_, run)| run.reach().start < span.end);
-        for (&id, run) in earlier.sorted_by_key(|(_, run)| run.reach().start) {
+        for (_, run) in earlier.sorted_by_key(|(_, run)| run.reach().start) {
             if unlisted.is_empty() {
                 break;
             }
-            let listed = if loss(view, run).is_none() { self.stored_facts(view, id, run).await.ok() } else { None };
+            let listed = if loss(view, run).is_none() { self.stored_facts(view, run).await.ok() } else { None };
             has_all &= listed.is_some();
             let listed = listed.unwrap_or_default();
             unlisted = blocking(move || unlisted.into_iter().filter(|&it| !implies(&listed, it)).collect()).await;

@@ -1,13 +1,13 @@
 //! Reads each run once, however many segments it covers, and adds up the fingerprint of its legs in each of them.
 
 use super::Auditor;
-use crate::emitters::Fact;
+use crate::emitters::{Fact, table};
 use crate::format::{each_stored_leg, fingerprint, shard_of};
 use crate::read::unavailable;
 use crate::{Fingerprint, ReadError};
 use bytes::Bytes;
 use corvid::Span;
-use ledger::accounts::Run;
+use ledger::accounts::{EmitterTable, Run};
 use ledger::runs::RunId;
 use ledger::{Contracts, File, FileId, State};
 use locator::overlap;
@@ -101,11 +101,25 @@ impl Auditor {
     }
 
     /// All that a run lists, in order.
-    pub(super) async fn stored_facts(&self, view: &State, id: RunId, run: &Run) -> Result<Arc<[Fact]>, ReadError> {
-        let read = async || {
+    pub(super) async fn stored_facts(&self, view: &State, run: &Run) -> Result<Arc<[Fact]>, ReadError> {
+        self.facts_in(&run.shards, |shard| async move { self.files.facts(file(view, shard)?, &view.contracts).await })
+            .await
+    }
+
+    /// The same of a table.
+    pub(super) async fn table_facts(&self, view: &State, table: &EmitterTable) -> Result<Arc<[Fact]>, ReadError> {
+        self.facts_in(&table.files, |id| table::read_file(&*self.store, view, id)).await
+    }
+
+    async fn facts_in<F>(&self, files: &[FileId], read: impl Fn(FileId) -> F) -> Result<Arc<[Fact]>, ReadError>
+    where
+        F: Future<Output = Result<Vec<Fact>, ReadError>>,
+    {
+        let Some(&id) = files.first() else { return Ok(Arc::default()) };
+        let read = || async {
             let mut facts = Vec::new();
-            for &shard in &run.shards {
-                facts.extend(self.files.facts(file(view, shard)?, &view.contracts).await?);
+            for &file in files {
+                facts.extend(read(file).await?);
             }
             let sorting = blocking(move || {
                 facts.sort_unstable();

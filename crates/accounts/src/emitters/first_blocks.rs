@@ -4,7 +4,7 @@
 //! waits for one miss at a time, and for one on each of a contract's facts. Here those lie side by side, and come in batches.
 
 use super::fact::{BLOCK_BITS, CONTRACT_SHIFT, Emitter, Fact};
-use corvid::{PREFETCH_DISTANCE, prefetch};
+use corvid::{Height, PREFETCH_DISTANCE, prefetch};
 use parking_lot::RwLock;
 
 const SHARDS: usize = 32;
@@ -102,6 +102,22 @@ impl FirstBlocks {
         }
     }
 
+    /// In the order of their places, in which another table takes them fastest.
+    pub fn each_before(&self, end: Height, mut each: impl FnMut(Fact)) {
+        for shard in &self.0 {
+            let slots = shard.read().slots.clone();
+            slots.into_iter().filter(|&fact| fact != NONE && fact.block() < end).for_each(&mut each);
+        }
+    }
+
+    /// For so many in all. Facts that come in the order of their places would pile up in a table that is still small.
+    pub fn make_room_for(&self, facts: usize) {
+        let slots = (facts / SHARDS + WRITTEN_BATCH) * 7 / 4;
+        for shard in self.0.iter().filter(|shard| shard.read().slots.len() < slots) {
+            shard.write().grow_to(slots);
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(|shard| shard.read().len).sum()
     }
@@ -118,7 +134,13 @@ impl Table {
     fn reserve(&mut self, more: usize) {
         let len = self.len + more;
         if len * 3 > self.slots.len() * 2 {
-            let old = std::mem::replace(self, Self { slots: vec![NONE; len * 9 / 4 + 1], len: 0 });
+            self.grow_to(len * 9 / 4 + 1);
+        }
+    }
+
+    fn grow_to(&mut self, slots: usize) {
+        if slots > self.slots.len() {
+            let old = std::mem::replace(self, Self { slots: vec![NONE; slots], len: 0 });
             // A third of the slots are free, at random, so they are squeezed out with no branch.
             let (mut facts, mut len) = (old.slots, 0usize);
             for nth in 0..facts.len() {

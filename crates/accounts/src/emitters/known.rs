@@ -1,14 +1,14 @@
 //! What a node knows of the emitters, so that a question costs a probe for each contract.
 
 use super::first_blocks::FirstBlocks;
-use super::{Emitter, Fact, Sign};
+use super::{Emitter, Fact, Sign, table};
 use crate::read::patience::{self, Waited};
 use crate::read::recent::Piece;
 use crate::read::scan::{self, Facts, Length, Target};
 use crate::read::turns::Class;
 use crate::read::{Parts, holes, unavailable};
 use crate::{Family, ReadError, Reader};
-use corvid::{Address, CHECKPOINT_INTERVAL, Height, Span};
+use corvid::{Address, Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
 use ledger::accounts::Run;
@@ -16,8 +16,10 @@ use ledger::runs::RunId;
 use ledger::{DecoderVersion, FileId, IndexGeneration, State, View};
 use locator::Spans;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use store::{Cache, blocking};
+use tokio::time::{Instant, sleep};
 
 /// That of balances, and those of the active decoder, the next, and a few that questions name.
 const FAMILIES_KEPT: u64 = 6;
@@ -27,7 +29,7 @@ const TABLE_WEIGHT: usize = 64 << 10;
 
 /// Runs that are read at once, and shards of each. A shard of a large run may list a million contracts.
 const RUNS_AT_ONCE: usize = 4;
-const SHARDS_AT_ONCE: usize = 4;
+const SHARDS_AT_ONCE: usize = 16;
 
 /// After so many runs, the rest are planned again.
 const RUNS_PER_VIEW: usize = 32;
@@ -35,12 +37,9 @@ const RUNS_PER_VIEW: usize = 32;
 /// So few facts are noted on the caller's thread.
 const FEW_FACTS: usize = 2048;
 
-/// The follower looks at the ledger at most this often, and leaves a run that failed alone for the other time.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Of settled blocks, the follower reads the events of no more than these last ones. Earlier holes are backfill's.
-const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
+/// How long a node's first questions wait for a table that is being written, and how often they look.
+const TABLE_PATIENCE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The last segment's events tell one branch from another.
 type Branch = (Family, IndexGeneration, Span, FileId);
@@ -49,17 +48,19 @@ pub struct Emitters {
     settled: Cache<(Family, IndexGeneration), Arc<Known>>,
     /// With the number of facts.
     provisional: Cache<Branch, (Arc<FirstBlocks>, usize)>,
+    pub(super) least_table_cost: u64,
 }
 
 impl Emitters {
-    pub fn new(cache_bytes: u64) -> Self {
+    pub fn new(cache_bytes: u64, least_table_cost: u64) -> Self {
         Self {
+            least_table_cost,
             settled: store::cache(2 * FAMILIES_KEPT * TABLE_WEIGHT as u64, |_, _| TABLE_WEIGHT),
             provisional: store::cache(cache_bytes, |_, (_, facts)| size_of::<FirstBlocks>() + 3 * 16 * facts),
         }
     }
 
-    fn known(&self, view: &State, family: Family) -> Arc<Known> {
+    pub(super) fn known(&self, view: &State, family: Family) -> Arc<Known> {
         let new = || Ok::<_, Infallible>(Arc::default());
         let Ok(known) = self.settled.get_or_insert_with(&(family, view.index_generation), new);
         known
@@ -68,23 +69,27 @@ impl Emitters {
 
 /// One family's facts of some settled blocks. They never change within a generation of the index.
 #[derive(Default)]
-struct Known {
-    firsts: FirstBlocks,
+pub(super) struct Known {
+    pub firsts: FirstBlocks,
     /// The blocks whose facts it has.
     read: Mutex<Spans>,
-    /// The shards that it has of other runs. A run that fails in part is taken up from there.
-    shards_read: Mutex<BTreeSet<FileId>>,
+    /// The files that it has of other runs, or of a table. One that fails in part is taken up from there.
+    pub files_read: Mutex<BTreeSet<FileId>>,
+    /// Whether a question has needed it.
+    pub is_asked: AtomicBool,
+    /// On the writer of the table.
+    pub table_due_since: Mutex<Option<Instant>>,
     /// Each is held by whoever reads from that kind of source, so that the others wait and then find the blocks read.
     runs_turn: tokio::sync::Mutex<()>,
     scan_turns: [Arc<tokio::sync::Mutex<()>>; 2],
 }
 
 impl Known {
-    fn unread(&self, blocks: &Spans) -> Spans {
+    pub fn unread(&self, blocks: &Spans) -> Spans {
         blocks.without(&self.read.lock())
     }
 
-    async fn add(self: &Arc<Self>, facts: Vec<Fact>) {
+    pub async fn add(self: &Arc<Self>, facts: Vec<Fact>) {
         if facts.len() <= FEW_FACTS {
             self.firsts.note(&facts);
         } else {
@@ -93,7 +98,7 @@ impl Known {
         }
     }
 
-    fn mark_read(&self, blocks: impl IntoIterator<Item = Span>) {
+    pub fn mark_read(&self, blocks: impl IntoIterator<Item = Span>) {
         let mut read = self.read.lock();
         *read = Spans::union(std::mem::take(&mut read.0).into_iter().chain(blocks).collect());
     }
@@ -168,6 +173,9 @@ impl Parts {
         if !settled.unread(&Spans(vec![span])).0.is_empty() {
             self.learn(view.clone(), family, &settled, span).boxed().await?;
         }
+        if !settled.is_asked.load(Relaxed) {
+            settled.is_asked.store(true, Relaxed);
+        }
         let provisional = self.provisional(view, family, Span::new(settled_end, end)).await?;
         Ok(Tables { settled, settled_end, provisional })
     }
@@ -204,6 +212,16 @@ impl Parts {
         known: &Arc<Known>,
         span: Span,
     ) -> Result<(), ReadError> {
+        let deadline = Instant::now() + TABLE_PATIENCE;
+        while !known.is_asked.load(Relaxed)
+            && Instant::now() < deadline
+            && patience::move_on(&self.remote, &mut view, span)
+            && !runs::is_backfilling(&view)
+            && self.awaits_table(&view, family)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        known.is_asked.store(true, Relaxed);
         let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
             let (this, table) = (self.clone(), known.clone());
@@ -239,11 +257,11 @@ impl Parts {
         }
     }
 
-    /// Reads the runs that cover blocks of `span` which are not known. Gives those that failed.
+    /// Reads the table or the runs that have blocks of `span` which are not known. Gives the first files of those that failed.
     ///
     /// It keeps to the newest view. A node that has fallen behind the workers so reads their runs' merges, which have
     /// each fact only once.
-    async fn learn_from_runs(
+    pub(super) async fn learn_from_runs(
         &self,
         mut view: View,
         family: Family,
@@ -251,12 +269,19 @@ impl Parts {
         span: Span,
         mut unreadable: Vec<RunId>,
     ) -> (View, Vec<RunId>) {
+        let wanted = Spans(vec![span]);
         loop {
-            let due = due_runs(
-                &view,
-                family,
-                &known.unread(&Spans(vec![span])).without(&holes(&view, family, span, &unreadable)),
-            );
+            let stored = || table::worth_reading(&view, family, &known.unread(&wanted));
+            if let Some(table) = stored().filter(|it| it.files.first().is_none_or(|id| !unreadable.contains(id))) {
+                let _turn = known.runs_turn.lock().await;
+                if stored().is_some()
+                    && let Err(error) = self.learn_table(&view, table, known).boxed().await
+                {
+                    tracing::debug!(%error, "the table of emitters was not read, and the runs are");
+                    unreadable.extend(table.files.first());
+                }
+            }
+            let due = due_runs(&view, family, &known.unread(&wanted).without(&holes(&view, family, span, &unreadable)));
             if due.is_empty() {
                 return (view, unreadable);
             }
@@ -285,21 +310,21 @@ impl Parts {
         let read = async |shard: FileId| {
             let file = view.files.get(shard).ok_or_else(|| unavailable("a shard is not listed"))?;
             known.add(self.files.facts(file, &view.contracts).await?).await;
-            known.shards_read.lock().insert(shard);
+            known.files_read.lock().insert(shard);
             Ok::<_, ReadError>(())
         };
-        let due = run.shards.iter().filter(|shard| !known.shards_read.lock().contains(shard));
+        let due = run.shards.iter().filter(|shard| !known.files_read.lock().contains(shard));
         let reads = due.map(|&shard| read(shard).boxed()).collect_vec();
         stream::iter(reads).buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await.map_err(|error| {
             tracing::debug!(%error, "a run's facts were not read, and are taken from the events");
             id
         })?;
         known.mark_read(cover.0);
-        run.shards.iter().for_each(|shard| _ = known.shards_read.lock().remove(shard));
+        run.shards.iter().for_each(|shard| _ = known.files_read.lock().remove(shard));
         Ok(())
     }
 
-    async fn learn_recent(
+    pub(super) async fn learn_recent(
         &self,
         view: &View,
         family: Family,
@@ -332,48 +357,5 @@ impl Parts {
             known.mark_read(targets.iter().map(|target| target.span));
         }
         Ok(())
-    }
-
-    /// On a node that takes questions, reads new runs and the tip's segments as soon as they are listed, so that no
-    /// question has to: after a start, as W moves, and before a new decoder takes over.
-    pub(crate) async fn follow(self: Arc<Self>) {
-        let (ledger, mut revision, mut frontier) = (&self.remote.ledger, Default::default(), 0);
-        loop {
-            let view = ledger.view_after(revision).await;
-            if std::mem::replace(&mut frontier, view.log.frontier) != view.log.frontier {
-                self.recent.forget_covered(&view);
-                self.memos.forget_unclaimed();
-            }
-            let takes_questions = view.nodes.get(self.remote.here()).is_some_and(|node| node.info.roles.query);
-            let has_failed = takes_questions && self.catch_up(&view).boxed().await.is_err();
-            revision = if has_failed { Default::default() } else { view.revision };
-            drop(view);
-            tokio::time::sleep(if has_failed { RETRY_INTERVAL } else { FOLLOW_INTERVAL }).await;
-        }
-    }
-
-    async fn catch_up(&self, view: &View) -> Result<(), ReadError> {
-        let settled = Span::new(0, view.log.frontier);
-        let mut failed = Vec::new();
-        for family in [Family::Balances].into_iter().chain(view.decoders.wanted().into_iter().map(Family::Undecoded)) {
-            failed.extend(
-                self.learn_from_runs(view.clone(), family, &self.emitters.known(view, family), settled, Vec::new())
-                    .await
-                    .1,
-            );
-        }
-        let tip = Span::new(
-            view.log.history_end.max(view.log.frontier.saturating_sub(FOLLOWED_BLOCKS)),
-            view.log.linked_end(),
-        );
-        for family in
-            [Family::Balances, Family::Undecoded(view.decoders.active)].into_iter().filter(|_| !tip.is_empty())
-        {
-            let (known, holes) = (self.emitters.known(view, family), holes(view, family, tip, &[]));
-            self.recent.get(view, family, &self.recent.split(view, &holes)?.0).await?;
-            let unread = known.unread(&Spans(holes.within(settled).collect()));
-            self.learn_recent(view, family, &known, &self.recent.split(view, &unread)?.0).await?;
-        }
-        if failed.is_empty() { Ok(()) } else { Err(unavailable("a run was not read")) }
     }
 }

@@ -29,6 +29,7 @@ pub use files::Files;
 pub use fingerprint::fingerprint;
 pub use key::shard_of;
 pub use merge::{merge, shape_for};
+pub(crate) use shard::{FACT_BYTES, put_facts, read_facts};
 pub use slice::Slice;
 
 use crate::Fingerprint;

@@ -131,6 +131,8 @@ pub struct ReadConfig {
     pub long_scan_pages: u64,
     /// How long a question waits for runs or for a long scan before it is told to ask again.
     pub patience: Duration,
+    /// The runs' lists of emitters get a table once they cost more to read than so many of its facts.
+    pub least_table_cost: u64,
 }
 
 impl Default for ReadConfig {
@@ -140,6 +142,7 @@ impl Default for ReadConfig {
             silence: [120, 1500].map(Duration::from_millis),
             long_scan_pages: 2048,
             patience: Duration::from_secs(5),
+            least_table_cost: crate::emitters::table::LEAST_COST,
         }
     }
 }
@@ -150,6 +153,7 @@ pub struct Reader(pub(crate) Arc<Parts>);
 
 pub(crate) struct Parts {
     pub remote: Remote,
+    pub store: Arc<dyn Store>,
     pub locator: Arc<Locator>,
     pub files: Arc<Files>,
     /// Those that this node keeps whole, and how they are read.
@@ -172,11 +176,12 @@ impl Reader {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let ReadConfig { cache_bytes, silence, long_scan_pages, patience } = config;
+        let ReadConfig { cache_bytes, silence, long_scan_pages, patience, least_table_cost } = config;
         let share = |percent: u64| cache_bytes / 100 * percent;
         let small = Arc::new(SmallFiles::new(store.clone(), share(8)));
         let parts = Arc::new(Parts {
             remote: Remote::new(ledger, peers, silence),
+            store: store.clone(),
             locator,
             files: Arc::new(Files::new(store.clone(), share(20))),
             small_files: (small.clone(), Arc::new(Files::new(small, share(2)))),
@@ -185,11 +190,12 @@ impl Reader {
             scanner: Scanner::new(store, share(5), long_scan_pages),
             waits: Waits::new(patience),
             memos: Memos::new(share(5)),
-            emitters: Emitters::new(share(5)),
+            emitters: Emitters::new(share(5), least_table_cost),
         });
         runs::serve(&parts, routes);
         scan::serve(&parts, routes);
-        let follower = parts.clone();
+        let (follower, writer) = (parts.clone(), parts.clone());
+        tokio::spawn(net::supervisor::restarting("tables of emitters", move || writer.clone().write_tables()));
         tokio::spawn(net::supervisor::restarting("emitters", move || follower.clone().follow()));
         Arc::new(Self(parts))
     }

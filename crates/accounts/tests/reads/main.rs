@@ -331,3 +331,45 @@ async fn the_follower_reads_each_blocks_facts_once_in_a_generation() {
     let read = ask().await;
     assert!(world.view().accounts.of(Family::Balances).by_id.keys().all(|run| read.contains(run)));
 }
+
+/// Its history is in two runs of each family, and then in their tables of emitters.
+async fn with_tables() -> World {
+    let world = World::new(6, ReadConfig { least_table_cost: 0, ..ReadConfig::default() }).await;
+    world.index(&[windows(0, 1), windows(3, 6)], 2, None).await;
+    world.index(&[windows(1, 3)], 1, None).await;
+    world.until_tables_reach(384).await;
+    world
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_takes_the_emitters_from_their_table_and_only_later_ones_from_runs() {
+    let mut world = with_tables().await;
+    let view = world.view();
+    let runs = view.accounts.iter().flat_map(|(_, runs)| runs.by_id.values()).flat_map(|run| run.shards.clone());
+    runs.chain(view.log.segments.values().map(|it| it.events)).for_each(|it| _ = world.store.stuck.lock().insert(it));
+    for block in [100, 383] {
+        let checked = world.check_emitted(&world.forgetful, &view, FIRST, block);
+        tokio::time::timeout(Duration::from_secs(120), checked).await.expect("it read a run or a segment").unwrap();
+    }
+    world.backfill(2).await;
+    world.index(&[windows(6, 8)], 2, None).await;
+    world.until_tables_reach(512).await;
+    for reader in world.readers() {
+        world.check_emitted(reader, &world.view(), FIRST, 511).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_runs_stand_in_for_a_lost_table_of_emitters_and_it_is_written_again() {
+    let world = with_tables().await;
+    let (view, table) = (world.view(), |view: &ledger::State| view.accounts.emitters(Family::Balances).cloned());
+    let file = view.files.get(table(&view).unwrap().files[0]).unwrap();
+    world.store.files.lose(file.id);
+    world.check_emitted(&world.forgetful, &view, FIRST, 383).await.unwrap();
+    for ledger::FileCopy { node, incarnation, name } in file.copies.clone() {
+        world.ledger.apply(Command::Lose { node, incarnation, copies: vec![(file.id, name)] }).unwrap();
+    }
+    while table(&world.view()) == table(&view) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}

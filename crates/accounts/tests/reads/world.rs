@@ -157,6 +157,13 @@ impl World {
         [&self.holder, &self.forgetful, &self.follower]
     }
 
+    pub async fn until_tables_reach(&self, end: Height) {
+        let reaches = |family| self.view().accounts.emitters(family).is_some_and(|table| table.end == end);
+        while !self.view().families().into_keys().all(reaches) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     pub fn stop_the_worker(&self) {
         let node = self.view().nodes.get(&"a".into()).unwrap().clone();
         let health = Health { up: false, ..node.health };

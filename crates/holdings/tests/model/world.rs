@@ -217,7 +217,13 @@ impl World {
                 Locator::start(layout.locator(builds), ledger.clone(), store.clone(), peers.clone(), &mut routes);
             upkeep = upkeep.or(builds.then(|| Upkeep::start(prompt(), ledger.clone(), store.clone())));
             let silence = [config.look_up_silence, config.scan_silence];
-            let reading = ReadConfig { cache_bytes: config.cache_bytes, silence, ..ReadConfig::default() };
+            // The writer of a table of emitters would read runs while tests count the reads.
+            let reading = ReadConfig {
+                cache_bytes: config.cache_bytes,
+                silence,
+                least_table_cost: u64::MAX,
+                ..ReadConfig::default()
+            };
             let accounts = accounts::Reader::start(
                 reading,
                 ledger.clone(),

@@ -194,6 +194,20 @@ async fn check_finds_a_false_fact() {
 }
 
 #[tokio::test]
+async fn check_finds_a_table_of_emitters_that_lacks_facts_although_the_runs_have_them() {
+    let trial = Trial::new().await;
+    trial.plant(|_| {}).await;
+    let ledger = trial.rig.ledger.clone() as Arc<dyn Ledger>;
+    let grant = Grant::acquire(&ledger, Some(Task::Emitters(Family::Balances))).await.unwrap();
+    let (end, generation) = (trial.victim().end, trial.view().index_generation);
+    let table = ledger::accounts::EmitterTable { end, facts: 0, files: Vec::new(), generation };
+    grant.commit(Vec::new(), Work::Emitters(table)).await.unwrap();
+    let findings = trial.check().await.findings;
+    assert!(!findings.is_empty() && findings.iter().all(|it| it.cause == AuditError::Emitters(it.blocks).to_string()));
+    assert_eq!(trial.view().accounts.emitters(Family::Balances), None);
+}
+
+#[tokio::test]
 async fn both_audits_find_a_missing_fact() {
     let trial = Trial::new().await;
     let earlier = trial.transfers(Span::new(0, trial.victim().start)).undecoded;

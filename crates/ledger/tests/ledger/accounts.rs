@@ -2,7 +2,7 @@
 
 use crate::fixture::{Fixture, assert_invalid, legs, span};
 use corvid::{Address, Span};
-use ledger::accounts::{AccountsWork, Family, Fingerprint, Measured, Run};
+use ledger::accounts::{AccountsWork, EmitterTable, Family, Fingerprint, Measured, Run};
 use ledger::runs::{RunChange, RunTask, RunWork, Shape};
 use ledger::{Command, Contracts, DecoderVersion, IndexGeneration, Outcome, Refusal, Segment, Task, Work};
 
@@ -206,4 +206,22 @@ fn a_failed_audit_takes_every_familys_runs_there_and_shuts_out_what_was_measured
         let measured = vec![Measured { generation: IndexGeneration(generation), ..measured(doubted, doubted) }];
         assert_eq!(add_run_as(&mut fixture, BALANCES, &[doubted], |it| it.measured = measured), result);
     }
+}
+
+#[test]
+fn a_table_of_emitters_replaces_the_last_and_outlasts_no_discard() {
+    let mut fixture = stored();
+    let write = |fixture: &mut Fixture, end, generation| {
+        let (holder, generation) = (fixture.acquire(Task::Emitters(BALANCES)), IndexGeneration(generation));
+        fixture.commit(&holder, Work::Emitters(EmitterTable { end, facts: 1, files: vec![holder.name()], generation }))
+    };
+    let files = fixture.state.files.all().len();
+    let listed = |it: &Fixture| (it.state.accounts.emitters(BALANCES).map(|it| it.end), it.state.files.all().len());
+    for end in [64, 128] {
+        write(&mut fixture, end, 0).unwrap();
+        assert_eq!(listed(&fixture), (Some(end), files + 1));
+    }
+    assert_invalid(write(&mut fixture, 1 << 20, 0), "not settled");
+    fixture.run(Command::DiscardIndex { span: span(192, 256), file: None }).unwrap();
+    assert_eq!((write(&mut fixture, 128, 0), listed(&fixture)), (Err(Refusal::Taken), (None, files)));
 }

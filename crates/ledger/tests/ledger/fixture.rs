@@ -213,6 +213,7 @@ impl Fixture {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Locate(work) => work.files(),
             Work::Accounts(work) => work.runs.files(),
+            Work::Emitters(table) => table.files.clone(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };

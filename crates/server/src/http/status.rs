@@ -93,7 +93,8 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
 
 pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let stalled = stalled(node, &view);
-    let owed = || (accounts::backlog(&view) + locator::backlog(&view), accounts::unindexed_events(&view));
+    let backlog = || accounts::backlog(&view) + accounts::emitters::tables_owed(&view) + locator::backlog(&view);
+    let owed = || (backlog(), accounts::unindexed_events(&view));
     let (runs_owed, unindexed_events) = tokio::task::block_in_place(owed);
     let index_backlog = node.holdings.backlog().await + runs_owed;
     let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
@@ -197,7 +198,7 @@ fn describe_lease(lease: &ledger::Lease) -> LeaseStatus {
         Task::Tip => ("tip", None),
         Task::Rewrite(span) => ("rewrite", Some(span)),
         Task::Decode(_, span) => ("decode", Some(span)),
-        Task::Index(_) | Task::Accounts(..) | Task::Sums(_) => ("index", None),
+        Task::Index(_) | Task::Accounts(..) | Task::Sums(_) | Task::Emitters(_) => ("index", None),
         Task::Locate(_) => ("locate", None),
         Task::Copy => ("copy", None),
         Task::Archive => ("archive", None),

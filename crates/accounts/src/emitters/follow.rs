@@ -1,0 +1,109 @@
+//! Reads new facts ahead of the questions, and writes the tables that fall to this node.
+
+use super::table;
+use crate::read::{Parts, holes, unavailable};
+use crate::{Family, ReadError};
+use corvid::{CHECKPOINT_INTERVAL, Span};
+use futures::{FutureExt, future};
+use ledger::{State, View};
+use locator::Spans;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// It looks at the ledger at most this often, and leaves a run that failed alone for the other time.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// While runs are pouring in, a table is written once it has been due for this long.
+const TABLE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Of settled blocks, it reads the events of no more than these last ones. Earlier holes are backfill's.
+const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
+
+impl Parts {
+    /// On a node that takes questions, reads new runs and the tip's segments as soon as they are listed, so that no
+    /// question has to: after a start, as W moves, and before a new decoder takes over.
+    pub(crate) async fn follow(self: Arc<Self>) {
+        let (ledger, mut revision, mut frontier) = (&self.remote.ledger, Default::default(), 0);
+        loop {
+            let view = ledger.view_after(revision).await;
+            if std::mem::replace(&mut frontier, view.log.frontier) != view.log.frontier {
+                self.recent.forget_covered(&view);
+                self.memos.forget_unclaimed();
+            }
+            let takes_questions = view.nodes.get(self.remote.here()).is_some_and(|node| node.info.roles.query);
+            let has_failed = takes_questions && self.catch_up(&view).boxed().await.is_err();
+            revision = if has_failed { Default::default() } else { view.revision };
+            drop(view);
+            sleep(if has_failed { RETRY_INTERVAL } else { FOLLOW_INTERVAL }).await;
+        }
+    }
+
+    /// Whether a table is about to spare this node the runs that it has not read.
+    pub(super) fn awaits_table(&self, view: &State, family: Family) -> bool {
+        table::families(view).any(|it| it == family)
+            && table::writer(view, family).is_some_and(|writer| writer != self.remote.here())
+            && table::is_due(view, family, self.emitters.least_table_cost)
+    }
+
+    async fn catch_up(&self, view: &View) -> Result<(), ReadError> {
+        let settled = Span::new(0, view.log.frontier);
+        let learn = async |family| {
+            let known = self.emitters.known(view, family);
+            // A backfill's runs list each fact many times over. Until a node is asked, it leaves them to the table's writer.
+            if !known.is_asked.load(Relaxed) && (runs::is_backfilling(view) || self.awaits_table(view, family)) {
+                return Vec::new();
+            }
+            self.learn_from_runs(view.clone(), family, &known, settled, Vec::new()).await.1
+        };
+        let failed = future::join_all(Vec::from_iter(table::families(view).map(|it| learn(it).boxed()))).await.concat();
+        let tip = Span::new(
+            view.log.history_end.max(view.log.frontier.saturating_sub(FOLLOWED_BLOCKS)),
+            view.log.linked_end(),
+        );
+        for family in
+            [Family::Balances, Family::Undecoded(view.decoders.active)].into_iter().filter(|_| !tip.is_empty())
+        {
+            let (known, holes) = (self.emitters.known(view, family), holes(view, family, tip, &[]));
+            self.recent.get(view, family, &self.recent.split(view, &holes)?.0).await?;
+            let unread = known.unread(&Spans(holes.within(settled).collect()));
+            self.learn_recent(view, family, &known, &self.recent.split(view, &unread)?.0).await?;
+        }
+        if failed.is_empty() { Ok(()) } else { Err(unavailable("a run was not read")) }
+    }
+
+    /// It holds up neither the follower nor a question.
+    pub(crate) async fn write_tables(self: Arc<Self>) {
+        let ledger = &self.remote.ledger;
+        loop {
+            let view = ledger.view();
+            let own = table::families(&view).filter(|&it| table::writer(&view, it) == Some(self.remote.here()));
+            let rounds = Vec::from_iter(own.map(|family| self.tend_table(&view, family).boxed()));
+            let (revision, is_idle) = (view.revision, rounds.is_empty());
+            let outcome: Result<(), _> = future::join_all(rounds).await.into_iter().collect();
+            drop(view);
+            let outcome = outcome.inspect_err(|error| tracing::info!(%error, "could not write the table of emitters"));
+            sleep(if is_idle || outcome.is_err() { RETRY_INTERVAL } else { FOLLOW_INTERVAL }).await;
+            timeout(RETRY_INTERVAL, ledger.view_after(revision)).await.ok();
+        }
+    }
+
+    async fn tend_table(&self, view: &View, family: Family) -> Result<(), ReadError> {
+        if !table::is_due(view, family, self.emitters.least_table_cost) {
+            return Ok(());
+        }
+        let (known, end) = (self.emitters.known(view, family), table::indexed_end(view, family));
+        let due_since = *known.table_due_since.lock().get_or_insert_with(Instant::now);
+        self.learn_from_runs(view.clone(), family, &known, Span::new(0, end), Vec::new()).await;
+        if !known.unread(&Spans(vec![Span::new(0, end)])).0.is_empty() {
+            return Err(unavailable("a run was not read"));
+        }
+        let is_last = !runs::is_backfilling(view) && end >= view.log.history_end.min(view.log.frontier);
+        if is_last || due_since.elapsed() >= TABLE_INTERVAL {
+            self.write_table(view, family, &known).await?;
+            known.table_due_since.lock().take();
+        }
+        Ok(())
+    }
+}
