@@ -35,6 +35,16 @@ impl Csv {
         self.write(cells, self.has_bound.then_some(""));
     }
 
+    /// The same where `write` adds the cells, of which there are several.
+    #[inline]
+    pub fn row_by(&mut self, write: impl FnOnce(&mut Cells<'_>)) {
+        write(&mut Cells(&mut self.out));
+        if !self.has_bound {
+            self.out.pop();
+        }
+        self.out.push('\n');
+    }
+
     /// What was written since the last call.
     pub fn take(&mut self) -> Bytes {
         std::mem::take(&mut self.out).into()
@@ -42,19 +52,30 @@ impl Csv {
 
     fn write(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>, last: Option<&str>) {
         let start = self.out.len();
-        for cell in cells {
-            match cell.as_ref() {
-                word if is_word(word) => self.out += word,
-                text => self.out += &csv_cell(text, ',', |_| false),
-            }
-            self.out.push(',');
-        }
+        cells.into_iter().for_each(|cell| Cells(&mut self.out).text(cell.as_ref()));
         match last {
             Some(last) => self.out += last,
             None => self.out.truncate(start.max(self.out.len().saturating_sub(1))),
         }
         // Readers skip an empty line.
         self.out += if self.out.len() == start { "\"\"\n" } else { "\n" };
+    }
+}
+
+/// The row that is being written.
+pub struct Cells<'a>(&'a mut String);
+
+impl Cells<'_> {
+    #[inline]
+    pub fn text(&mut self, text: &str) {
+        if is_word(text) { self.plain(text) } else { self.plain(&csv_cell(text, ',', |_| false)) }
+    }
+
+    /// A number, a hash or a time. No user may have chosen its characters.
+    #[inline]
+    pub fn plain(&mut self, text: &str) {
+        self.0.push_str(text);
+        self.0.push(',');
     }
 }
 

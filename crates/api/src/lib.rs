@@ -6,7 +6,7 @@ pub mod rows;
 pub mod status;
 mod zone;
 
-pub use csv::{Csv, csv_cell};
+pub use csv::{Cells, Csv, csv_cell};
 pub use zone::{parse_zone, split_zone, zone_of};
 
 /// The largest request body that is held in memory.

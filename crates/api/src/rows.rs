@@ -77,7 +77,7 @@ impl Rows {
 }
 
 /// With every digit, and no trailing zero.
-fn in_whole_tokens((amount, decimals): (&str, u64)) -> String {
+pub fn in_whole_tokens((amount, decimals): (&str, u64)) -> String {
     let (sign, digits) = amount.split_at(usize::from(amount.starts_with('-')));
     let digits = format!("{digits:0>width$}", width = decimals as usize + 1);
     let (whole, fraction) = digits.split_at(digits.len() - decimals as usize);

@@ -54,6 +54,21 @@ impl<'a> Legs<'a> {
         count: usize,
         is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
     ) -> Result<Option<Vec<Excerpt>>, HoldingsError> {
+        let gatherer = &self.asked.service.gatherer;
+        let read = |order, pace| async move {
+            let (window, excerpts) = gatherer.first_legs(&order, pace).await?;
+            Ok((window, excerpts.iter().map(|it| it.section.len() as u64).sum::<u64>() / POSTING_BYTES, excerpts))
+        };
+        self.next_by(count, is_wanted, read).await
+    }
+
+    /// The same in any form. `read` gives the first blocks of an order's span, about how many legs those have, and the legs.
+    pub async fn next_by<T, F: Future<Output = Result<(Span, u64, Vec<T>), HoldingsError>>>(
+        &mut self,
+        count: usize,
+        is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
+        read: impl FnOnce(Order, Pace) -> F,
+    ) -> Result<Option<Vec<T>>, HoldingsError> {
         if self.end >= self.order.span.end {
             return Ok(None);
         }
@@ -66,11 +81,10 @@ impl<'a> Legs<'a> {
             if self.end < self.surveyed.0 { self.surveyed.clone() } else { (self.order.span.end, None) };
         let order = Order { span: Span::new(self.end, end), ..self.order.clone() }.narrowed_to(sought);
         self.pace.legs = (self.pace.legs * GROWTH).max(count as u64 / 4 * 5 + 8).min(WINDOW_POSTINGS);
-        let (window, excerpts) = self.asked.service.gatherer.first_legs(&order, self.pace).await?;
-        let had = excerpts.iter().map(|it| it.section.len() as u64).sum::<u64>() / POSTING_BYTES;
+        let (window, had, legs) = read(order, self.pace).await?;
         self.pace.blocks = if had * GROWTH < WINDOW_POSTINGS { window.len() * GROWTH } else { window.len() / 2 };
         (self.end, self.last) = (window.end, Some((count, had.max(self.pace.legs))));
-        Ok(Some(excerpts))
+        Ok(Some(legs))
     }
 
     /// Sums show which tokens have wanted postings ahead, and a block before which there is none.

@@ -1,28 +1,34 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
 mod carriers;
+mod direct;
 mod many;
 mod negative;
+mod running;
+mod text;
+
+pub(crate) use running::Kept;
 
 use crate::cursor::{List, MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS};
 use crate::legs::{Legs, merging};
 use crate::parts::Asked;
-use crate::pick::Picking;
+use crate::pick::{Clues, Picking};
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
-use accounts::TokenRange;
+use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements, Warnings};
 use admission::{Account, Halt, Meter};
 use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use holdings_index::definition::Definition;
+use holdings_index::gather::Pace;
 use holdings_index::order::{Detail, Kinds};
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::Excerpt;
 use itertools::Itertools;
 use ledger::{State, TokenRule};
-use segment::WholeTransfer;
+use running::Running;
+use segment::{Placed, WholeTransfer};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -39,8 +45,29 @@ const LONG_PAGE_ROWS: usize = 1 << 18;
 /// The blocks at which wallets join or leave are outlined so many at first, and twice as many each time after.
 const FIRST_EDGES: usize = 2;
 
-/// The shards whose opening balances are read at once.
-const OPENINGS_AT_ONCE: usize = 8;
+/// What the index says of a row that is a transfer.
+struct Moved {
+    block: Height,
+    asset: Asset,
+    clue: Clue,
+}
+
+/// An outline has only one kind.
+enum Clue {
+    /// Or its item's ID.
+    Amount(U256),
+    Placed(Placed),
+}
+
+impl Moved {
+    fn amount(&self) -> Option<(Height, U256)> {
+        if let Clue::Amount(amount) = self.clue { Some((self.block, amount)) } else { None }
+    }
+
+    fn placed(&self) -> Option<Placed> {
+        if let Clue::Placed(placed) = self.clue { Some(placed) } else { None }
+    }
+}
 
 /// What the index says of the blocks that a page may reach.
 struct Outline {
@@ -48,10 +75,8 @@ struct Outline {
     /// The page's first block, and the end of those outlined so far.
     span: Span,
     only: Option<Asset>,
-    /// At least those that have a transfer.
-    assets: HashSet<Asset>,
-    /// Each block's transfers: the amount or the item's ID, and the token.
-    transfers: BTreeMap<Height, Vec<(U256, Address)>>,
+    /// In order of their blocks, and in chain order if they are placed.
+    transfers: Vec<Moved>,
     /// Balances brought and taken by wallets.
     carried: BTreeMap<(Height, Kind, Asset), Amount>,
     /// `None` if its maker does the charging.
@@ -61,8 +86,9 @@ struct Outline {
 impl Outline {
     /// Takes in the postings that `is_new` picks of those that are wanted.
     fn add(mut self, excerpts: &[Excerpt], is_new: impl Fn(&Posting) -> bool) -> Result<Self, HoldingsError> {
-        let (mut rows, mut charged) = (self.transfer_count() + self.carried.len(), Ok(()));
-        let Self { tokens, only, assets, transfers, carried, meter, .. } = &mut self;
+        let (mut rows, mut charged) = (self.transfers.len() + self.carried.len(), Ok(()));
+        let Self { tokens, only, transfers, carried, meter, .. } = &mut self;
+        let earlier = transfers.len();
         tokens.merge(excerpts, |asset, rule, postings| {
             let new = || postings.iter().filter(|it| is_wanted(*only, asset, it) && is_new(it));
             rows += new().count();
@@ -70,53 +96,42 @@ impl Outline {
             for posting in new().take_while(|_| charged.is_ok()) {
                 if posting.kind.is_transfer() {
                     let sought = asset.token_id.map_or_else(|| posting.amount.as_word(), |id| id.0);
-                    transfers.entry(posting.source).or_default().push((sought, asset.token));
-                    assets.insert(asset);
+                    transfers.push(Moved { block: posting.source, asset, clue: Clue::Amount(sought) });
                 } else {
                     *carried.entry((posting.effective, posting.kind, asset)).or_default() += posting.size_under(rule);
                 }
             }
         })?;
+        transfers[earlier..].sort_by_cached_key(|it| it.block);
         charged.map(|()| self)
     }
 
     /// What [`Picking`] needs to find its transfers.
-    fn wanted(&self) -> impl Iterator<Item = (Height, U256)> {
-        self.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&(amount, _)| (block, amount)))
+    fn clues(&self) -> Clues {
+        let mut placed = Vec::from_iter(self.transfers.iter().map_while(Moved::placed));
+        placed.dedup_by_key(|it| it.position);
+        match placed.is_empty() {
+            true => Clues::Amounts(self.transfers.iter().filter_map(Moved::amount).collect()),
+            false => Clues::Placed(placed),
+        }
+    }
+
+    /// Leaves out the transactions that are known to come after its first `count` transfers.
+    fn keep_first(&mut self, count: usize) {
+        let place = |it: &Moved| (it.block, it.placed().map(|it| it.position.tx_index));
+        if let Some(last) = self.transfers.get(count - 1).map(place) {
+            self.transfers.truncate(self.transfers.partition_point(|it| place(it) <= last));
+        }
     }
 
     fn carried_rows(&self) -> impl Iterator<Item = (&(Height, Kind, Asset), &Amount)> {
         self.carried.iter().filter(|(_, amount)| !amount.is_zero())
     }
 
-    /// The balances at its start, of at least the assets of its first `count` rows.
-    async fn opening(&self, asked: &Asked, count: usize) -> Result<HashMap<Asset, Amount>, HoldingsError> {
-        let Some(before) = self.span.start.checked_sub(1).map(|block| asked.at(block)) else {
-            return Ok(HashMap::default());
-        };
-        let carried = || self.carried_rows().take(count).map(|(&(.., asset), _)| asset);
-        let moved = self.transfers.values().flatten().map(|it| it.1).chain(carried().map(|asset| asset.token));
-        let assets = Arc::new(HashSet::from_iter(self.assets.iter().copied().chain(carried())));
-        let with_items = HashSet::from_iter(assets.iter().filter(|it| it.token_id.is_some()).map(|it| it.token));
-        let of_shard = |(shard, some): (TokenRange, Vec<Address>)| {
-            let shard = TokenRange { has_items: some.iter().any(|token| with_items.contains(token)), ..shard };
-            let mut order = before.below(shard, self.span.start).narrowed_to(Some(some));
-            order.focus.kinds = Kinds::TRANSFERS;
-            let (tokens, assets, last, excerpts) =
-                (self.tokens.clone(), assets.clone(), before.as_of.block, before.gather(order));
-            let add_up = move |excerpts: &[Excerpt]| {
-                let mut balances = Vec::new();
-                tokens.merge(excerpts, |asset, rule, postings| {
-                    let changes = postings.iter().filter(|it| it.effective <= last).map(|it| it.change_under(rule));
-                    balances.extend(assets.contains(&asset).then(|| (asset, changes.fold(Amount::ZERO, |a, b| a + b))));
-                })?;
-                Ok::<_, HoldingsError>(balances)
-            };
-            async move { merging(excerpts.await?, add_up).await }.boxed()
-        };
-        let reads =
-            before.shards_of(&moved.sorted_unstable().dedup().collect_vec()).into_iter().map(of_shard).collect_vec();
-        Ok(HashMap::from_iter(stream::iter(reads).buffer_unordered(OPENINGS_AT_ONCE).try_concat().await?))
+    /// At least those of its first `count` rows.
+    fn assets(&self, count: usize) -> HashSet<Asset> {
+        let carried = self.carried_rows().take(count).map(|(&(.., asset), _)| asset);
+        self.transfers.iter().map(|it| it.asset).chain(carried).collect()
     }
 
     /// The block of each row that is no transfer.
@@ -140,17 +155,18 @@ impl Outline {
         count: usize,
     ) -> Result<Vec<Movement>, HoldingsError> {
         let transfers = found.into_iter().filter_map(|it| {
-            let Position { block, tx_index, event_index } = it.position;
             let row = movement(definition, &self, times, it)?;
-            Some(Movement { movement_id: format!("{block}-{tx_index}-{event_index}-{}", it.batch_index), ..row })
+            Some(Movement { movement_id: text::transfer_id(it.position, it.batch_index), ..row })
         });
         let transfers = transfers.collect_vec();
-        if transfers.len() != self.transfer_count() {
+        if transfers.len() != self.transfers.len() {
             let span = self.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }
-        let carried =
-            self.carried_movements(times).take(count).map(|row| Movement { movement_id: carried_id(&row), ..row });
+        let carried = self
+            .carried_movements(times)
+            .take(count)
+            .map(|row| Movement { movement_id: text::carried_id(&row), ..row });
         let mut all = carried.merge_by(transfers, |a, b| a.block <= b.block);
         let mut rows: Vec<Movement> = all.by_ref().take(count).collect();
         // The rest of the last transaction decides which of its rows are marked.
@@ -171,24 +187,22 @@ impl Outline {
         Ok(rows)
     }
 
-    fn transfer_count(&self) -> usize {
-        self.transfers.values().map(Vec::len).sum()
-    }
-
-    /// Ends the outline once it has more than `limit` transfers beyond its first block's, or as many segments as a page
+    /// Ends the outline once it has more than `limit` transfers beyond the first block's that are skipped, or as many segments as a page
     /// may read, or a first block that fills any page. Until then, it says how many transfers are lacking.
-    fn cut_or_count_lacking(&mut self, view: &State, limit: usize) -> Option<usize> {
-        let (mut lacking, mut segments, mut segment_end) = (limit + 1, 0, 0);
-        let is_enough = |&(&block, amounts): &(&Height, &Vec<_>)| {
+    fn cut_or_count_lacking(&mut self, view: &State, skip: u64, limit: usize) -> Option<usize> {
+        let first = self.transfers.partition_point(|it| it.block == self.span.start);
+        let (mut lacking, mut segments, mut segment_end) = (first.min(skip as usize) + limit + 1, 0, 0);
+        let is_enough = |same: &&[Moved]| {
+            let block = same[0].block;
             if block >= segment_end {
                 segments += 1;
                 segment_end = view.log.segment_at(block).map_or(block, |segment| segment.span().end);
             }
-            lacking = lacking.saturating_sub(amounts.len());
+            lacking = lacking.saturating_sub(same.len());
             lacking == 0 || segments == MAX_PAGE_SEGMENTS
         };
-        let crowded = self.transfers.get_key_value(&self.span.start).filter(|(_, all)| all.len() > MAX_PAGE_ROWS);
-        let Some((&last, _)) = crowded.or_else(|| self.transfers.range(self.span.start + 1..).find(is_enough)) else {
+        let found = || self.transfers.chunk_by(|a, b| a.block == b.block).find(is_enough).map(|same| same[0].block);
+        let Some(last) = (first > MAX_PAGE_ROWS).then_some(self.span.start).or_else(found) else {
             return Some(lacking);
         };
         self.end_at(last + 1);
@@ -197,7 +211,7 @@ impl Outline {
 
     fn end_at(&mut self, end: Height) {
         self.span.end = end;
-        self.transfers.split_off(&end);
+        self.transfers.truncate(self.transfers.partition_point(|it| it.block < end));
     }
 }
 
@@ -214,6 +228,14 @@ fn is_wanted(only: Option<Asset>, asset: Asset, posting: &Posting) -> bool {
     !posting.kind.is_count() && only.is_none_or(|only| only.includes(&asset))
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Extent {
+    /// Up to so many rows.
+    Page(usize),
+    /// It aims at [`MAX_PAGE_ROWS`], gives up to [`LONG_PAGE_ROWS`] if their blocks have more, and has no warnings.
+    PartOfAll,
+}
+
 impl Holdings {
     /// Up to `limit` movements, from [`Cursor::first`] or from a page's `next`. A page may be short and not the last.
     ///
@@ -225,7 +247,7 @@ impl Holdings {
         limit: usize,
         memory: &Account,
     ) -> Result<Movements, HoldingsError> {
-        self.page_of_movements(as_of, cursor, (limit, limit), &Meter::new(memory.clone())).await
+        self.page_of_movements(as_of, cursor, Extent::Page(limit), &Meter::new(memory.clone())).await
     }
 
     /// All from `first` on, as `render` makes them, up to [`MAX_PAGE_ROWS`] at a time.
@@ -242,7 +264,7 @@ impl Holdings {
                 let Some(cursor) = cursor else { return Ok::<_, HoldingsError>(None) };
                 let meter = Meter::new(memory.clone());
                 let Movements { movements, next, .. } =
-                    service.page_of_movements(&as_of, &cursor, (MAX_PAGE_ROWS, LONG_PAGE_ROWS), &meter).await?;
+                    service.page_of_movements(&as_of, &cursor, Extent::PartOfAll, &meter).await?;
                 drop(meter);
                 let held = memory.hold(size_of_val(&movements[..]));
                 let parts = (0..movements.len().max(1)).step_by(MAX_PAGE_ROWS).map(move |start| {
@@ -255,51 +277,74 @@ impl Holdings {
         pages.try_flatten()
     }
 
-    /// It aims at `limit` rows, and gives up to `most` if their blocks have more.
     async fn page_of_movements(
         self: &Arc<Self>,
         as_of: &AsOf,
         cursor: &Cursor,
-        (limit, most): (usize, usize),
+        extent: Extent,
         meter: &Meter,
     ) -> Result<Movements, HoldingsError> {
+        let (limit, most) =
+            if let Extent::Page(limit) = extent { (limit, limit) } else { (MAX_PAGE_ROWS, LONG_PAGE_ROWS) };
         let (ref cursor, mut wanted) = cursor.rows_wanted(List::Movements, as_of, limit)?;
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
         let (asked, tokens) = futures::try_join!(self.asked(as_of, subject), self.tokens(as_of))?;
         wanted = wanted.saturating_add(most - limit);
+        let mut running =
+            self.running.take(cursor.to_string(), &asked).unwrap_or_else(|| Running::new(cursor.from_block));
         let rows = async {
-            let outline = outline(&asked, &tokens, cursor, limit, Some(meter.clone())).await?;
-            // Every transfer of its blocks is picked, however few are wanted.
+            let mut outline =
+                outline((&asked, &tokens), cursor, limit, direct::suits(&asked.definition), Some(meter.clone()))
+                    .await?;
             let (end, carried) = (outline.span.end, outline.carried_rows().take(wanted).count());
-            let (made, others) = (outline.transfer_count() + carried, outline.carried.len() - carried);
+            let (made, others) = (outline.transfers.len() + carried, outline.carried.len() - carried);
             charge(Some(meter), made * MOVEMENT_BYTES + others * OUTLINED_BYTES)?;
-            Ok((self.rows(&asked, outline, wanted).await?, end))
+            outline.keep_first(wanted);
+            Ok((self.rows(&asked, outline, &running, wanted).await?, end))
         };
-        let ((rows, end), mut warnings) = futures::try_join!(rows, asked.warnings_of_page(cursor))?;
-        let given: HashSet<Address> = rows.iter().take(cursor.skip as usize).map(|row| row.token).collect();
-        let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
-        let labels = tokens.labels(movements.iter().map(Movement::asset));
-        movements
-            .iter_mut()
+        let warnings = async {
+            if extent == Extent::PartOfAll { Ok(Warnings::default()) } else { asked.warnings_of_page(cursor).await }
+        };
+        let ((mut rows, end), mut warnings) = futures::try_join!(rows, warnings)?;
+        let labels = tokens.labels(rows.iter().map(Movement::asset));
+        rows.iter_mut()
             .zip(labels)
             .for_each(|(row, label)| row.label = Label { negative: row.label.negative, ..label });
-        warnings.count_negative(movements.iter().map(|row| &row.label));
-        let marked = movements.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
-        let marked = marked.map(|row| (row.token, row.label.marks)).collect();
-        unmoved(&asked, &tokens, cursor, marked, meter)
-            .await?
-            .into_values()
-            .for_each(|marks| warnings.count_token(marks));
+
+        if extent != Extent::PartOfAll {
+            let (given, own) = rows[..rows.len().min(wanted - 1)].split_at(rows.len().min(cursor.skip as usize));
+            let given: HashSet<Address> = given.iter().map(|row| row.token).collect();
+            warnings.count_negative(own.iter().map(|row| &row.label));
+            let marked = own.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
+            let mut marked: HashMap<_, _> = marked.map(|row| (row.token, row.label.marks)).collect();
+            match running.marked_since(cursor.period_start) {
+                Some(earlier) => marked.retain(|token, _| !earlier.contains(token)),
+                None => marked = unmoved(&asked, &tokens, cursor, marked, meter).boxed().await?,
+            }
+            marked.into_values().for_each(|marks| warnings.count_token(marks));
+        }
+        let next_block = rows.get(wanted - 1).map_or(end, |row| row.block);
+        running.pass(&rows[..rows.partition_point(|row| row.block < next_block)]);
+        let (movements, next) = cursor.page(rows, wanted, end, |row| row.block);
+        if let Some(next) = &next {
+            self.running.put(next.clone(), &asked, running);
+        }
         Ok(Movements { movements, next, warnings })
     }
 
-    async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
+    async fn rows(
+        &self,
+        asked: &Asked,
+        outline: Outline,
+        running: &Running,
+        count: usize,
+    ) -> Result<Vec<Movement>, HoldingsError> {
         let picking = Picking { store: &*self.store, view: &asked.as_of.view };
         let ((found, mut times), of_carried, opening) = futures::try_join!(
-            picking.run(&self.remote, &outline.tokens, outline.wanted().collect()),
+            picking.run(&self.remote, &outline.tokens, outline.clues()),
             times::of(&*self.store, picking.view, outline.carried_blocks().take(count).collect()),
-            outline.opening(asked, count).boxed(),
+            running.opening((asked, &outline.tokens), outline.assets(count)),
         )?;
         times.extend(of_carried);
         outline.into_rows(&asked.definition, (found, opening), &times, count)
@@ -308,23 +353,29 @@ impl Holdings {
 
 /// It may end before the bound although it has fewer than `limit` transfers.
 async fn outline(
-    asked: &Asked,
-    tokens: &Tokens,
+    (asked, tokens): (&Asked, &Tokens),
     cursor: &Cursor,
     limit: usize,
+    is_placed: bool,
     meter: Option<Meter>,
 ) -> Result<Outline, HoldingsError> {
-    let (start, only, (assets, transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
+    let (start, only, (transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
     let mut outline =
-        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, assets, transfers, carried, meter };
+        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, transfers, carried, meter };
     let (mut legs, mut lacking) = (Legs::new(asked, tokens, start, (only, Kinds::TRANSFERS)), Some(limit + 1));
     let is_wanted = move |asset, it: &Posting| it.kind.is_transfer() && is_wanted(only, asset, it);
-    while let Some(count) = lacking
-        && let Some(excerpts) = legs.next(count, is_wanted).await?
-    {
-        outline = merging(excerpts, move |excerpts| outline.add(excerpts, |it| it.kind.is_transfer())).await?;
+    while let Some(count) = lacking {
+        if is_placed {
+            let charged = (outline.meter.clone(), outline.transfers.len());
+            let read = |order, pace: Pace| direct::first_transfers((asked, tokens, only), order, pace.legs, charged);
+            let Some(more) = legs.next_by(count, is_wanted, read).boxed().await? else { break };
+            outline.transfers.extend(more);
+        } else {
+            let Some(excerpts) = legs.next(count, is_wanted).boxed().await? else { break };
+            outline = merging(excerpts, move |excerpts| outline.add(excerpts, |it| it.kind.is_transfer())).await?;
+        }
         outline.span.end = legs.end;
-        lacking = outline.cut_or_count_lacking(&asked.as_of.view, limit);
+        lacking = outline.cut_or_count_lacking(&asked.as_of.view, cursor.skip, limit);
     }
     with_carried(asked, outline, limit).boxed().await
 }
@@ -402,7 +453,7 @@ async fn unmoved(
             let mut first = cursor.clone();
             (first.only, first.from_block) = (Some(token.into()), earlier.start);
             while first.from_block < earlier.end {
-                let outline = outline(asked, tokens, &first, 1, Some(meter.clone())).await?;
+                let outline = outline((asked, tokens), &first, 1, false, Some(meter.clone())).await?;
                 if outline.carried_blocks().any(|block| block < earlier.end) {
                     return Ok(true);
                 }
@@ -443,12 +494,6 @@ fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer:
     let (sender, recipient) = (Some(sender), Some(recipient));
     let (row, moved_id) = (row(block, times, kind, asset, amount), id.filter(|_| asset.token_id.is_none()));
     Some(Movement { tx_index, event_index, tx_hash, sender, recipient, moved_id, ..row })
-}
-
-/// A block has one row of each kind for an asset.
-fn carried_id(Movement { block, kind, token, token_id, .. }: &Movement) -> String {
-    let kind = if *kind == MovementKind::Joined { "joined" } else { "left" };
-    format!("{block}-{kind}-{token:#x}{}", token_id.map(|id| format!("-{id}")).unwrap_or_default())
 }
 
 fn row(block: Height, times: &Times, kind: MovementKind, Asset { token, token_id }: Asset, amount: Amount) -> Movement {

@@ -1,4 +1,4 @@
-//! Fetches the transfers whose blocks and amounts the index gave, on the nodes that hold their segments.
+//! Fetches the transfers that the index has led to, on the nodes that hold their segments.
 
 use crate::HoldingsError;
 use crate::times::{self, Times};
@@ -9,14 +9,14 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFutur
 use itertools::Itertools;
 use jiff::Timestamp;
 use ledger::{File, FileId, Revision, Segment, State};
-use segment::{Reader, WholeTransfer};
+use segment::{Placed, Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use store::{Patience, Remote, RemoteTask, Store};
 use tokio::sync::Semaphore;
 
 /// Segments that are read at once for one caller. Most have a single row.
-const SEGMENTS_AT_ONCE: usize = 16;
+const SEGMENTS_AT_ONCE: usize = 32;
 /// The same for all callers on a node. A read holds up to 4 MiB, mostly for other nodes, where its user is not known.
 static READS: Semaphore = Semaphore::const_new(64);
 
@@ -25,8 +25,37 @@ const CATCH_UP: Duration = Duration::from_secs(3);
 
 type Found<T> = Result<Vec<T>, HoldingsError>;
 
-/// A segment's events, and the block and amount of each transfer wanted there. It has at least one.
-type Item = (FileId, Vec<(Height, U256)>);
+/// What is known of some transfers, in order of their blocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Clues {
+    /// Each one's block, and its amount or its item's ID. Other transfers may have the same.
+    Amounts(Vec<(Height, U256)>),
+    /// Their events, in chain order.
+    Placed(Vec<Placed>),
+}
+
+impl Clues {
+    fn block(&self, nth: usize) -> Option<Height> {
+        match self {
+            Self::Amounts(all) => all.get(nth).map(|it| it.0),
+            Self::Placed(all) => all.get(nth).map(|it| it.position.block),
+        }
+    }
+
+    fn blocks(&self, first: usize) -> impl Iterator<Item = Height> {
+        (first..).map_while(|nth| self.block(nth))
+    }
+
+    fn part(&self, range: Range<usize>) -> Self {
+        match self {
+            Self::Amounts(all) => Self::Amounts(all[range].to_vec()),
+            Self::Placed(all) => Self::Placed(all[range].to_vec()),
+        }
+    }
+}
+
+/// A segment's events and its first block, and the transfers that are wanted there.
+type Item = (FileId, Height, Clues);
 
 /// A [`WholeTransfer`], as it is sent, and its block's time.
 type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>, u32), Timestamp);
@@ -40,12 +69,12 @@ pub struct Pick {
 
 impl net::Call for Pick {
     const NAME: &'static str = "holdings.pick";
-    type Reply = Found<Row>;
+    type Reply = Found<Vec<Row>>;
 }
 
 impl Pick {
-    pub async fn serve(self, remote: &Remote, store: &dyn Store) -> Found<Row> {
-        let has_all = |view: &State| self.items.iter().all(|(events, it)| listed(view, it[0].0, *events).is_ok());
+    pub async fn serve(self, remote: &Remote, store: &dyn Store) -> Found<Vec<Row>> {
+        let has_all = |view: &State| self.items.iter().all(|&(events, block, _)| listed(view, block, events).is_ok());
         let view = remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view)).await?;
         Picking { store, view: &view }.here(self.items).await
     }
@@ -57,22 +86,22 @@ pub struct Picking<'a> {
 }
 
 impl Picking<'_> {
-    /// Every transfer but an echo whose block and amount are among `wanted`, and those blocks' times. Both are in chain order.
+    /// Every transfer but an echo that fits a clue, in chain order, and their blocks' times.
     pub async fn run(
         &self,
         remote: &Remote,
         tokens: &Tokens,
-        wanted: Vec<(Height, U256)>,
+        clues: Clues,
     ) -> Result<(Vec<WholeTransfer>, Times), HoldingsError> {
-        let (mut items, mut rest) = (Vec::new(), &wanted[..]);
-        while let Some(&(block, _)) = rest.first() {
+        let (mut items, mut first) = (Vec::new(), 0);
+        while let Some(block) = clues.block(first) {
             let absent = || HoldingsError::Unavailable(format!("block {block} is not stored"));
             let segment = self.view.log.segment_at(block).ok_or_else(absent)?;
-            let (within, beyond) = rest.split_at(rest.partition_point(|it| it.0 < segment.span().end));
-            items.push((segment.events, within.to_vec()));
-            rest = beyond;
+            let end = first + clues.blocks(first).take_while(|&block| block < segment.span().end).count();
+            items.push((segment.events, segment.span().start, clues.part(first..end)));
+            first = end;
         }
-        let rows = store::on_holders(remote, self.view, self, items).try_concat().await?;
+        let mut parts = store::on_holders(remote, self.view, self, items).try_concat().await?;
         let transfer =
             |(position, tx_hash, [token, sender, recipient], form, (amount, item, nth), _): Row| WholeTransfer {
                 position,
@@ -85,16 +114,25 @@ impl Picking<'_> {
                 item,
                 batch_index: nth,
             };
-        let times = rows.iter().map(|&(position, .., time)| (position.block, time)).collect();
-        Ok((without_echoes(&rows.into_iter().sorted_by_key(|row| row.0).map(transfer).collect_vec(), tokens), times))
+        parts.sort_unstable_by_key(|part| part.first().map(|row| row.0));
+        let rows = parts.iter().flatten();
+        let times = rows.clone().map(|&(position, .., time)| (position.block, time)).dedup().collect();
+        let transfers = rows.copied().map(transfer).collect_vec();
+        // No leg is of an echo, so only amounts can lead to one.
+        Ok((if let Clues::Amounts(_) = clues { without_echoes(&transfers, tokens) } else { transfers }, times))
     }
 
-    async fn read(&self, (events, wanted): Item) -> Found<Row> {
+    async fn read(&self, (events, block, clues): Item) -> Found<Row> {
         let _read = READS.acquire().await;
-        let reader = Reader::new(self.store, self.view, listed(self.view, wanted[0].0, events)?);
-        let times = times::within(reader, wanted.iter().map(|it| it.0).collect());
-        let (transfers, times) =
-            futures::try_join!(reader.transfers_of(wanted.into_iter().collect()).err_into(), times)?;
+        let reader = Reader::new(self.store, self.view, listed(self.view, block, events)?);
+        let times = times::within(reader, clues.blocks(0).dedup().collect());
+        let transfers = async {
+            match clues {
+                Clues::Amounts(all) => reader.transfers_of(all.into_iter().collect()).await,
+                Clues::Placed(all) => reader.transfers_at(&all).await,
+            }
+        };
+        let (transfers, times) = futures::try_join!(transfers.err_into(), times)?;
         let times = Times::from_iter(times);
         let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item, batch_index }| {
             (
@@ -137,11 +175,12 @@ fn without_echoes(transfers: &[WholeTransfer], tokens: &Tokens) -> Vec<WholeTran
 
 impl RemoteTask for Picking<'_> {
     type Item = Item;
-    type Result = Row;
+    /// A segment's, in chain order.
+    type Result = Vec<Row>;
     type Error = HoldingsError;
     type Call = Pick;
 
-    fn file<'a>(&'a self, (events, _): &'a Item) -> Option<(&'a File, usize)> {
+    fn file<'a>(&'a self, (events, ..): &'a Item) -> Option<(&'a File, usize)> {
         store::usual_holder(self.view, *events)
     }
 
@@ -157,7 +196,7 @@ impl RemoteTask for Picking<'_> {
         Pick { items, revision: self.view.revision }
     }
 
-    fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Found<Row>> {
-        stream::iter(items).map(|item| self.read(item)).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().boxed()
+    fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Found<Vec<Row>>> {
+        stream::iter(items).map(|item| self.read(item)).buffer_unordered(SEGMENTS_AT_ONCE).try_collect().boxed()
     }
 }

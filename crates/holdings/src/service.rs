@@ -2,6 +2,7 @@
 
 use crate::coming_sums::ComingSums;
 use crate::greeting::{self, Greeting};
+use crate::movements::Kept;
 use crate::pick::Pick;
 use crate::sheet::Sheet;
 use crate::sheets::Sheets;
@@ -53,6 +54,7 @@ pub struct Holdings {
     pub(crate) gatherer: Gatherer,
     pub(crate) coming_sums: ComingSums,
     pub(crate) sheets: Sheets,
+    pub(crate) running: Kept,
     pub(crate) whole_bytes: usize,
 }
 
@@ -75,6 +77,7 @@ impl Holdings {
             gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 2, config.limits),
             coming_sums: ComingSums::new(config.limits.patience),
             sheets: cache(config.cache_bytes / 2, |_, sheet: &Sheet| sheet.bytes()),
+            running: Kept::new(config.cache_bytes / 2),
             whole_bytes: config.whole_bytes,
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.remote, &*this.store).await });

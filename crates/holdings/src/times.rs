@@ -20,7 +20,8 @@ pub async fn of(store: &dyn Store, view: &State, mut blocks: BTreeSet<Height>) -
     while let Some(&last) = blocks.last() {
         let absent = || HoldingsError::Unavailable(format!("block {last} is not stored"));
         let segment = view.log.segment_at(last).ok_or_else(absent)?;
-        reads.push(within(Reader::new(store, view, segment), blocks.split_off(&segment.span().start)).boxed());
+        let own = Vec::from_iter(blocks.split_off(&segment.span().start));
+        reads.push(within(Reader::new(store, view, segment), own).boxed());
     }
     Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
 }
@@ -48,12 +49,12 @@ pub async fn first_blocks(
     Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
 }
 
-pub async fn within(segment: Reader<'_>, blocks: BTreeSet<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
-    let (Some(&first), Some(&last)) = (blocks.first(), blocks.last()) else { return Ok(Vec::new()) };
-    let times = segment.times(Span::new(first, last + 1)).await?;
-    let dated = |block: Height| {
-        let time = times[(block - first) as usize].try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+/// The blocks must rise.
+pub async fn within(segment: Reader<'_>, blocks: Vec<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
+    let times = segment.times_of(&blocks).await?;
+    let dated = |(block, time): (Height, Millis)| {
+        let time = time.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
         Ok((block, time.ok_or_else(|| HoldingsError::Invalid(format!("block {block} is dated after the year 9999")))?))
     };
-    blocks.into_iter().map(dated).collect()
+    blocks.into_iter().zip(times).map(dated).collect()
 }

@@ -30,7 +30,7 @@ pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
 pub use events::{ContractCodes, INLINE, Shape};
 pub use keys::{Key, PageKeys};
 pub use pages::Buffers;
-pub use read::{AnyOf, Encoded, Encodings, Reader, Scan, Wallets, WholeTransfer, scan, scan_encoded};
+pub use read::{AnyOf, Encoded, Encodings, Known, Placed, Reader, Scan, Wallets, WholeTransfer, scan, scan_encoded};
 pub use records::Record;
 pub use scalars::whole;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};

@@ -3,7 +3,7 @@
 use admission::Account;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, Movement, MovementKind};
+use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, Movement};
 use holdings::{Rows, StatementLine, Subject, Warnings};
 use query::{Bound, Cells, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::Arc;
@@ -117,22 +117,12 @@ fn of_lines(rows: Vec<StatementLine>) -> Vec<Cells> {
 }
 
 fn of_movements(rows: &[Movement]) -> Vec<Cells> {
-    let kind = |row: &Movement| match row.kind {
-        MovementKind::In => "in",
-        MovementKind::Out => "out",
-        MovementKind::Internal => "internal",
-        MovementKind::Joined => "joined",
-        MovementKind::Left => "left",
-    };
-    let wallets = |row: &Movement| {
-        Some(Vec::from_iter(row.carriers.as_ref()?.wallets.iter().map(|wallet| format!("{wallet:#x}"))).join(", "))
-    };
     let columns = [
         Cells::integers(rows.iter().map(|row| Some(row.block))),
         Cells::integers(rows.iter().map(|row| row.tx_index.map(u64::from))),
         Cells::integers(rows.iter().map(|row| row.event_index.map(u64::from))),
         Cells::bytes(rows.iter().map(|row| row.tx_hash)),
-        Cells::texts(rows.iter().map(|row| Some(kind(row)))),
+        Cells::texts(rows.iter().map(|row| Some(row.kind.name()))),
         Cells::bytes(rows.iter().map(|row| row.sender)),
         Cells::bytes(rows.iter().map(|row| row.recipient)),
         amounts(rows, |row| row.amount),
@@ -140,7 +130,7 @@ fn of_movements(rows: &[Movement]) -> Vec<Cells> {
         amounts(rows, |row| row.balance),
         Cells::times(rows.iter().map(|row| row.time)),
         Cells::integers(rows.iter().map(|row| Some(row.carriers.as_ref()?.wallet_count))),
-        Cells::texts(rows.iter().map(wallets)),
+        Cells::texts(rows.iter().map(Movement::wallets)),
     ];
     let mut columns = marked(rows, |row| (row.token, &row.label), columns);
     columns.push(Cells::texts(rows.iter().map(|row| Some(&row.movement_id))));

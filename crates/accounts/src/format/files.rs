@@ -8,7 +8,7 @@ use super::shard::{self, Account, Accounts, BUSY_HEAD, Footer, POINTER_BYTES, Pl
 use super::slice::Piece;
 use super::{Malformed, Slice, require, select};
 use crate::emitters::Fact;
-use crate::{ReadError, Want};
+use crate::{Detail, ReadError, Want};
 use bytes::Bytes;
 use corvid::{Address, B256, Height};
 use futures::future::try_join_all;
@@ -17,6 +17,7 @@ use ledger::runs::Shape;
 use ledger::{Contracts, File};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use store::{Cache, LEAF_BYTES, Store};
 
 /// Ranges that are closer than this are read as one.
@@ -38,6 +39,24 @@ pub struct Files {
     kept: Cache<(B256, Range<u64>), Bytes>,
 }
 
+/// The lowest block at which a slice of one read ends. The others' legs from there on would be of no use.
+pub struct Horizon(AtomicU64);
+
+impl Default for Horizon {
+    fn default() -> Self {
+        Self(Height::MAX.into())
+    }
+}
+
+impl Horizon {
+    /// Those whose marks are in memory all have their say before any lane is read.
+    async fn lowered_to(&self, end: Height) -> Height {
+        self.0.fetch_min(end, Relaxed);
+        tokio::task::yield_now().await;
+        self.0.load(Relaxed)
+    }
+}
+
 /// An account that is sought, with its place in the question.
 type Sought = (Key, u32);
 
@@ -57,6 +76,16 @@ impl Files {
     ///
     /// It costs about one read for each account, or one pass over the shard if that is less.
     pub async fn slices(&self, file: &File, accounts: &[Address], want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+        self.slices_within(file, accounts, (want, &Horizon::default())).await
+    }
+
+    /// The same as one of several that are read together.
+    pub async fn slices_within(
+        &self,
+        file: &File,
+        accounts: &[Address],
+        (want, horizon): (&Want, &Horizon),
+    ) -> Result<Vec<(u32, Slice)>, ReadError> {
         let shard = self.open(file).await?;
         if !shard.footer.span.overlaps(want.span) {
             return Ok(Vec::new());
@@ -73,7 +102,7 @@ impl Files {
             let near = rest.split_off(..1 + rest.array_windows().take_while(is_near).count());
             reads.push(shard.lists(near.expect("that many are left"), want).boxed());
         }
-        reads.extend(busy.iter().map(|page| shard.lanes(page, want).boxed()));
+        reads.extend(busy.iter().map(|page| shard.lanes(page, want, horizon).boxed()));
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
     }
 
@@ -214,7 +243,7 @@ impl Shard<'_> {
     }
 
     /// The slice of a busy account.
-    async fn lanes(&self, page: &Page<'_>, want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+    async fn lanes(&self, page: &Page<'_>, want: &Want, horizon: &Horizon) -> Result<Vec<(u32, Slice)>, ReadError> {
         let (start, end) = (page.bytes.start + BUSY_HEAD as u64, page.bytes.end);
         require(start < end)?;
         let head = self.kept(start..end.min(start + TABLE_BYTES as u64)).await?;
@@ -230,8 +259,13 @@ impl Shard<'_> {
             None => gather(&marks, |range| self.kept(range)).await?,
         };
         let lanes = lanes.into_iter().zip(marks).map(|(lane, marks)| Ok((lane, lane.read_marks(&marks)?)));
-        let (pieces, end) = select::of_lanes(&lanes.collect::<Result<Vec<_>, Malformed>>()?, want);
-        if pieces.is_empty() && has_all_tokens {
+        let lanes = lanes.collect::<Result<Vec<_>, Malformed>>()?;
+        let end = match want.detail {
+            Detail::Legs { at_least } => horizon.lowered_to(select::end_of_legs(&lanes, want, at_least)).await,
+            _ => Height::MAX,
+        };
+        let pieces = select::of_lanes(&lanes, want, end);
+        if pieces.is_empty() && has_all_tokens && end == Height::MAX {
             return Ok(Vec::new());
         }
         let ranges = Vec::from_iter(pieces.iter().map(|(_, range)| in_file(range)));

@@ -25,7 +25,7 @@ mod tests;
 pub use build::build;
 pub use check::each_stored_leg;
 pub use collect::{Batch, Collector};
-pub use files::Files;
+pub use files::{Files, Horizon};
 pub use fingerprint::fingerprint;
 pub use key::shard_of;
 pub use merge::{merge, shape_for};

@@ -31,15 +31,12 @@ pub fn is_wanted(lane: &Lane, want: &Want) -> bool {
     let has_some = |only: &Vec<_>| {
         only.get(only.partition_point(|it| finest_of(it) < first)).is_some_and(|it| finest_of(it) <= last)
     };
-    first <= last && !(want.only_names && lane.stream == 0) && want.only.as_ref().is_none_or(has_some)
+    let is_needless = if lane.stream == 0 { want.only_names } else { want.detail == Detail::NetOfPlain };
+    first <= last && !is_needless && want.only.as_ref().is_none_or(has_some)
 }
 
-/// The pieces of an account's wanted lanes, and the block below which those have every wanted leg.
-pub fn of_lanes(lanes: &[(&Lane, Vec<Mark>)], want: &Want) -> (Vec<(Piece, Range<u64>)>, Height) {
-    let end = match want.detail {
-        Detail::Legs { at_least } => end_of_legs(lanes, want, at_least),
-        _ => Height::MAX,
-    };
+/// The pieces of an account's wanted lanes that have every wanted leg below block `end`.
+pub fn of_lanes(lanes: &[(&Lane, Vec<Mark>)], want: &Want, end: Height) -> Vec<(Piece, Range<u64>)> {
     let (span, mut pieces) = (Span { end: end.min(want.span.end), ..want.span }, Vec::new());
     for (lane, marks) in lanes {
         let (is_plain, has_items) = (lane.stream == 0, want.tokens.has_items && lane.stream != 0);
@@ -52,7 +49,7 @@ pub fn of_lanes(lanes: &[(&Lane, Vec<Mark>)], want: &Want) -> (Vec<(Piece, Range
         };
         pieces.extend(of_lane(marks, span, levels).into_iter().filter(|(_, range)| !range.is_empty()));
     }
-    (pieces, end)
+    pieces
 }
 
 /// The first and last mark of the stretches that have only blocks of `span`. The first may come after the last.
@@ -81,7 +78,7 @@ fn of_lane(marks: &[Mark], span: Span, levels: &[usize]) -> Vec<(Piece, Range<u6
 }
 
 /// The block by which whole stretches within the span have about `at_least` wanted entries.
-fn end_of_legs(lanes: &[(&Lane, Vec<Mark>)], want: &Want, at_least: u64) -> Height {
+pub fn end_of_legs(lanes: &[(&Lane, Vec<Mark>)], want: &Want, at_least: u64) -> Height {
     let mut stretches = Vec::new();
     for (lane, marks) in lanes {
         let (first, Some(last)) = inner(marks, want.span) else { continue };

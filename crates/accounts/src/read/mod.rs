@@ -39,6 +39,8 @@ pub enum Detail {
     /// The same for balances, but each leg that [names](crate::Role::Named) the account comes alone. An event that names two
     /// wallets of a fund counts once.
     NetAndNames,
+    /// As [`Detail::Net`], but all legs may be left out that are not of ERC-20 transfers.
+    NetOfPlain,
     /// Totals of each role will do.
     Totals,
     /// Every leg, of whole blocks. A busy account's may end before the span does, once there are at least so many.

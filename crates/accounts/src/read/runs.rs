@@ -168,13 +168,13 @@ impl Parts {
     }
 
     async fn seek_all(&self, Read { want, class, groups, seeks }: Read) -> Vec<Result<(usize, Slices), ReadError>> {
-        let want = Arc::new(want);
+        let want = Arc::new((want, format::Horizon::default()));
         let weight = |accounts: &[Address]| if accounts.len() > LOOK_UP_SEEKS { Weight::Heavy } else { Weight::Light };
         let width = groups.iter().map(|it| self.turns.width(class, weight(it))).min().unwrap_or(1);
         let seek = |(nth, group, file, is_kept): (usize, usize, File, bool)| {
             let files = if is_kept { &self.small_files.1 } else { &self.files };
             let (files, accounts, want) = (files.clone(), groups[group].clone(), want.clone());
-            let read = async move { Ok((nth, files.slices(&file, &accounts, &want).await?)) };
+            let read = async move { Ok((nth, files.slices_within(&file, &accounts, (&want.0, &want.1)).await?)) };
             // A look-up holds little memory, and takes no turn: so it never waits behind one whose holder is slow.
             if class == Class::LookUp {
                 read.boxed()

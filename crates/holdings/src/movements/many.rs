@@ -1,13 +1,12 @@
 //! The movements of many funds at once. Funds share blocks, so each block is read once for them all.
 
-use super::{Outline, movement, outline};
+use super::{Moved, Outline, movement, outline};
 use crate::parts::Asked;
-use crate::pick::Picking;
+use crate::pick::{Clues, Picking};
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{AsOf, Cursor, Holdings, HoldingsError, Movement};
 use corvid::{Address, Height, Span, U256};
-use foldhash::HashSet;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use holdings_index::definition::Definition;
 use holdings_index::section::rank;
@@ -27,7 +26,9 @@ const PICKS_AT_ONCE: usize = 8;
 /// A fund, and what the index says of its spans, in order.
 struct Part {
     definition: Arc<Definition>,
+    /// Their transfers have been taken out, and only `amounts` is kept of those.
     outlines: Vec<Outline>,
+    amounts: Vec<(Height, U256)>,
 }
 
 struct Parts {
@@ -49,7 +50,7 @@ impl Holdings {
     ) -> Result<Vec<Vec<T>>, HoldingsError> {
         let parts = wanted.into_iter().map(|(asked, spans)| Part::of(asked, spans, tokens, charge).boxed());
         let parts: Vec<Part> = stream::iter(parts.collect_vec()).buffered(OUTLINES_AT_ONCE).try_collect().await?;
-        let count = |part: &Part| part.outlines.iter().map(|it| it.transfer_count() + it.carried_rows().count()).sum();
+        let count = |part: &Part| part.amounts.len() + part.outlines.iter().flat_map(Outline::carried_rows).count();
         let counts: Vec<usize> = parts.iter().map(count).collect();
         let mut all = Vec::from_iter(counts.iter().map(|&count| Vec::with_capacity(count)));
 
@@ -64,7 +65,7 @@ impl Holdings {
         let pick = |some| {
             let parts = parts.clone();
             let dealt = async move {
-                let (found, times) = picking.run(&self.remote, tokens, some).await?;
+                let (found, times) = picking.run(&self.remote, tokens, Clues::Amounts(some)).await?;
                 Ok::<_, HoldingsError>(blocking(move || parts.deal(found, &times, convert)).await)
             };
             dealt.boxed()
@@ -85,28 +86,29 @@ impl Part {
         tokens: &Tokens,
         charge: &(dyn Fn(usize) -> Result<(), HoldingsError> + Sync),
     ) -> Result<Self, HoldingsError> {
-        let mut outlines = Vec::new();
+        let (mut outlines, mut amounts) = (Vec::new(), Vec::new());
         for mut span in spans {
             while !span.is_empty() {
                 let asked = asked.at(span.last());
                 let cursor = Cursor::first(&asked.as_of, None, span.start, None);
-                let outline = outline(&asked, tokens, &cursor, OUTLINE_ROWS, None).await?;
-                charge(outline.transfer_count() + outline.carried.len())?;
+                let outline = outline((&asked, tokens), &cursor, OUTLINE_ROWS, false, None).await?;
+                charge(outline.transfers.len() + outline.carried.len())?;
                 span.start = outline.span.end;
-                outlines.push(Outline { assets: HashSet::default(), ..outline });
+                amounts.extend(outline.transfers.iter().filter_map(Moved::amount));
+                outlines.push(Outline { transfers: Vec::new(), ..outline });
             }
         }
-        Ok(Self { definition: asked.definition.clone(), outlines })
+        Ok(Self { definition: asked.definition.clone(), outlines, amounts })
     }
 }
 
 impl Parts {
     /// Also gives the block and amount of every transfer, in lots of whole blocks.
     fn index(all: Vec<Part>) -> (Arc<Self>, Vec<Vec<(Height, U256)>>) {
-        let moving = all.iter().zip(0..).filter(|(part, _)| part.outlines.iter().any(|it| !it.transfers.is_empty()));
+        let moving = all.iter().zip(0..).filter(|(part, _)| !part.amounts.is_empty());
         let wallets = moving.flat_map(|(part, nth)| part.definition.stakes.iter().map(move |it| (it.wallet, nth)));
         let wallets = wallets.sorted_unstable().dedup().collect();
-        let wanted = all.iter().flat_map(|part| &part.outlines).flat_map(Outline::wanted);
+        let wanted = all.iter().flat_map(|part| &part.amounts).copied();
         let wanted = wanted.sorted_by_key(|it| it.0).collect_vec();
         let mut picks = Vec::<Vec<_>>::new();
         for block in wanted.chunk_by(|a, b| a.0 == b.0) {
@@ -126,7 +128,7 @@ impl Parts {
         };
         for transfer in found {
             for nth in parts_with(transfer.sender).merge(parts_with(transfer.recipient)).dedup() {
-                let Part { definition, outlines } = &self.all[nth];
+                let Part { definition, outlines, .. } = &self.all[nth];
                 let outline = outlines.iter().find(|it| it.span.contains(transfer.position.block));
                 dealt.extend(
                     outline.and_then(|it| movement(definition, it, times, transfer)).map(|it| (nth, convert(it))),

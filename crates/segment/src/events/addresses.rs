@@ -142,6 +142,13 @@ impl Addresses {
         some
     }
 
+    /// Of just some uses: leaves the cell of one unread, since the caller knows its address. It says whether the tag agrees.
+    pub fn presume(&mut self, nth: usize, address: &[u8; 20]) -> bool {
+        let entry = self.ids[nth] as usize;
+        self.cells[entry] = self.own.start;
+        self.tags[entry] == tag(address)
+    }
+
     fn none() -> Self {
         Self { own: u32::MAX..u32::MAX, ..Self::default() }
     }

@@ -8,7 +8,7 @@ use super::positions::Positions;
 use super::{Addresses, IS_TRANSFER, Layout, Needs, References, SHAPES, Shape, TX_TAGS, places};
 use crate::pages::{Chunks, Cut};
 use crate::{Damage, lanes};
-use corvid::Span;
+use corvid::{Position, Span};
 use fearless_simd::{Level, Simd, dispatch};
 use std::ops::Range;
 
@@ -146,6 +146,14 @@ impl Outline {
     /// The numbers of the events in `span`. It needs blocks, unless `span` has the whole page.
     pub fn events_in(&self, span: Span) -> Range<u32> {
         events_in(self.cut, &self.borders, span)
+    }
+
+    /// The number of the event at a position, if it has one there. It needs blocks.
+    pub fn number_at(&self, position: Position) -> Option<u32> {
+        let stored = self.positions.event_at(position)?;
+        let number = self.events_before(stored);
+        let is_counted = || number < self.cut.transfers && self.order[number as usize] == stored;
+        (!self.needs.only_transfers || is_counted()).then_some(number)
     }
 
     /// The numbers of the nth emitting transaction's events.

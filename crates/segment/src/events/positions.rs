@@ -3,7 +3,7 @@
 use super::{TX_COUNT, TX_EVENTS};
 use crate::pages::Chunks;
 use crate::{Damage, lanes};
-use corvid::Height;
+use corvid::{Height, Position};
 use std::ops::Range;
 
 /// An emitting transaction.
@@ -52,6 +52,16 @@ impl Positions {
     pub fn events_of(&self, nth: usize) -> Range<u32> {
         let tx = self.emitting[nth] as usize;
         self.tx_starts[tx]..self.tx_starts[tx + 1]
+    }
+
+    /// The event at a position, if the page has one there.
+    pub fn event_at(&self, Position { block, tx_index, event_index }: Position) -> Option<u32> {
+        let nth_of = |starts: &[u32], outer: usize, nth: u32| {
+            let &[start, end] = starts.get(outer..)?.first_chunk()?;
+            (nth < end - start).then(|| start + nth)
+        };
+        let tx = nth_of(&self.block_starts, block.checked_sub(self.first_block)? as usize, tx_index)?;
+        nth_of(&self.tx_starts, tx as usize, event_index)
     }
 
     /// The place of an event's transaction among the emitting ones.

@@ -157,7 +157,11 @@ impl<'a> Remote<'a> {
 
     /// For a few scattered rows. This node's own disk begins all reads at once, and reads little more than is wanted.
     pub async fn fetch_sparse(&mut self, ranges: &[Range<u64>]) -> Result<(), ReadError> {
-        if self.fetch_local(ranges).await { Ok(()) } else { self.fetch(ranges).await }
+        // The store checks whole leaves anyway, and the next rows may need the rest of them.
+        let (leaf, end) = (store::LEAF_BYTES as u64, self.listed.bytes);
+        let widen = |it: Range<u64>| it.start / leaf * leaf..it.end.next_multiple_of(leaf).min(end).max(it.end);
+        let ranges = Vec::from_iter(self.lacking(ranges, NEAR_LOCAL_BYTES).into_iter().map(widen));
+        if self.fetch_local(&ranges).await { Ok(()) } else { self.fetch(&ranges).await }
     }
 
     pub fn has(&self, ranges: &[Range<u64>]) -> bool {

@@ -11,7 +11,7 @@ mod step;
 mod turns;
 
 pub use encoded::{Encoded, Encodings};
-pub use pick::WholeTransfer;
+pub use pick::{Known, Placed, WholeTransfer};
 pub use scan::{AnyOf, Scan, scan, scan_encoded};
 pub(crate) use search::Picked;
 pub(crate) use sieve::Wanted;
@@ -37,6 +37,13 @@ const RECORD_CACHE_BYTES: u64 = 64 << 20;
 /// By the file's hash and the page's number.
 type RecordCache = Cache<(B256, usize), (Arc<[Record]>, usize), BySize>;
 static RECORDS: LazyLock<RecordCache> = LazyLock::new(|| Cache::with_weighter(1000, RECORD_CACHE_BYTES, BySize));
+
+/// The memory for blocks' times, which each row of movements needs one of: about 7 million blocks a node.
+const TIME_CACHE_BYTES: u64 = 64 << 20;
+
+/// Those of a page of records, likewise.
+static TIMES: LazyLock<store::Cache<(B256, usize), Arc<[Millis]>>> =
+    LazyLock::new(|| store::cache(TIME_CACHE_BYTES, |_, times| size_of_val(&**times)));
 
 /// Addresses to search segments for. Making a large set takes a good part of one search, so keep it for the next.
 pub struct Wallets(Arc<Words>);
@@ -99,6 +106,27 @@ impl<'a> Reader<'a> {
         let remote = Remote::open(self, self.segment.records, Content::Records).await?;
         let file = remote.pages(remote.directory().pages_in(span), &[records::TIME]).await?;
         Ok(records::times(&file, span)?)
+    }
+
+    /// The times of some of its blocks, which must rise.
+    pub async fn times_of(self, blocks: &[Height]) -> Result<Vec<Millis>, ReadError> {
+        let remote = Remote::open(self, self.segment.records, Content::Records).await?;
+        let (directory, mut pages, mut rest) = (remote.directory(), Vec::new(), blocks);
+        while let Some(&first) = rest.first() {
+            let page = directory.page_of(first).ok_or_else(|| self.no_block(first))?;
+            let (own, later) = rest.split_at(rest.partition_point(|&block| block < directory.cuts[page].span.end));
+            pages.push((page, own, TIMES.get(&(remote.listed.hash, page))));
+            rest = later;
+        }
+        let unknown = Vec::from_iter(pages.iter().filter(|it| it.2.is_none()).map(|it| it.0));
+        let (file, mut times) = (remote.pages(unknown.into_iter(), &[records::TIME]).await?, Vec::new());
+        for (page, own, known) in pages {
+            let span = directory.cuts[page].span;
+            let keep = |all: &Arc<[Millis]>| TIMES.insert((remote.listed.hash, page), all.clone());
+            let all = known.map_or_else(|| records::times(&file, span).map(Arc::from).inspect(keep), Ok)?;
+            times.extend(own.iter().map(|block| all[(block - span.start) as usize]));
+        }
+        Ok(times)
     }
 
     /// What the segment was sealed from.

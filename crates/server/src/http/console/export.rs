@@ -14,10 +14,11 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
-use futures::{Stream, TryStreamExt, stream};
-use holdings::{Cursor, MAX_PAGE_ROWS};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use holdings::{Cursor, MAX_PAGE_ROWS, Movement};
 use query::{Bound, Csv};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::sync::Arc;
 use tokio::task::block_in_place;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -41,7 +42,12 @@ async fn export_movements(
     Params(question): Params<Question>,
 ) -> Result<Response> {
     let (bound, first) = question.page(&node, &caller, Start::OfPeriod).await?;
-    let pages = node.holdings.clone().all_movements(as_of(&bound), first.clone(), pass.memory(), |rows| json!(rows));
+    let lines = |rows: &[Movement]| {
+        let mut csv = Csv::continued();
+        block_in_place(|| Movement::add_to(rows, &mut csv));
+        csv.take()
+    };
+    let pages = node.holdings.clone().all_movements(as_of(&bound), first.clone(), pass.memory(), lines);
     file(&node, &pass, &bound, MOVEMENT_COLUMNS, &first, pages.err_into()).await
 }
 
@@ -61,7 +67,8 @@ async fn wallets(
     let pages = stream::try_unfold((service, as_of, Some(first.clone())), async |(service, as_of, cursor)| {
         let Some(cursor) = cursor else { return Ok(None) };
         let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
-        Ok(Some((json!(page.holdings), (service, as_of, page.next.as_deref().map(str::parse).transpose()?))))
+        let lines = block_in_place(|| Rows::pick(&json!(page.holdings), WALLET_COLUMNS).add_to(&mut Csv::continued()));
+        Ok(Some((lines, (service, as_of, page.next.as_deref().map(str::parse).transpose()?))))
     });
     file(&node, &pass, &bound, WALLET_COLUMNS, &first, pages).await
 }
@@ -73,12 +80,12 @@ async fn file(
     bound: &Bound,
     columns: &'static str,
     first: &Cursor,
-    pages: impl Stream<Item = Result<Value>> + Send + 'static,
+    pages: impl Stream<Item = Result<Bytes>> + Send + 'static,
 ) -> Result<Response> {
     pass.memory().try_take(MAX_PAGE_ROWS * ROW_BYTES)?;
     let part = Narrowed::to(first.only, first.period_start).unwrap_or_default().in_heading();
-    let mut csv = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part);
-    let parts = pages.map_ok(move |rows| block_in_place(|| Rows::pick(&rows, columns).add_to(&mut csv)));
+    let heading = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part).take();
+    let parts = stream::iter([Ok(heading)]).chain(pages);
     let export = Export::prepare(parts, Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(bound.stamp(), export.send("text/csv; charset=utf-8")))
 }
