@@ -57,7 +57,7 @@ pub struct Focus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Kinds {
-    /// Under [`Detail::Net`], all that has taken effect within the span.
+    /// Under [`Detail::Net`], all that changes a balance by [`Focus::until`], whatever the span.
     pub transfers: bool,
     /// What wallets bring and take.
     pub carried: bool,

@@ -8,7 +8,7 @@ use super::repeats::{Repeats, Seen};
 use super::threads::share;
 use super::{Terms, Window};
 use crate::definition::{Definition, end_of};
-use crate::order::{Detail, Extent};
+use crate::order::{Detail, Extent, Kinds};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed};
 use crate::{Amount, HoldingsError};
@@ -212,7 +212,10 @@ impl<'a> Drafting<'a> {
         };
         own.inspect(|&own| self.drafts.push(token, item, own));
         let edge = 2 * next + usize::from(is_owned);
-        if role == Role::ToSelf || !self.terms.focus.kinds.carried || self.edge(edge).is_none() {
+        // A net balance may be put together from several spans, so it needs what an earlier one brings to a later one.
+        let Kinds { transfers, carried, .. } = self.terms.focus.kinds;
+        let is_carried = carried || (transfers && extent.detail == Detail::Net);
+        if role == Role::ToSelf || !is_carried || self.edge(edge).is_none() {
             return;
         }
         if self.terms.carries_each_leg {

@@ -118,6 +118,29 @@ async fn a_new_large_fund_is_not_ready_until_it_is_whole_and_is_then_summed_only
     assert!(trial.world.nodes[2].holdings(&as_of, &giant()).await.is_err());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn running_balances_have_what_a_wallet_brings_from_blocks_that_the_stored_sums_lack() {
+    let mut trial = Trial::of_layout(124, true, Layout::Patient).await;
+    let (early, late) = (40 * 64, 44 * 64);
+    let stake =
+        |(nth, &wallet): (u64, &Address)| Ownership { wallet, from_block: nth % 2 * (early + 9), to_block: None };
+    let stakes = Vec::from_iter((0..).zip(BTreeSet::from_iter(&trial.wallets)).map(stake));
+    trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
+    for checkpoints in [early / 64, (late - early) / 64] {
+        trial.world.backfill(checkpoints).await;
+        trial.world.until_indexed().await;
+    }
+    let mut as_of = trial.world.as_of(late - 1, FundsVersion(1));
+    let sums = &mut std::sync::Arc::make_mut(&mut as_of.view).sums;
+    let later = sums.files.clone().into_iter().filter(|(_, file)| !file.region.reaches(Span::new(0, 1)));
+    sums.files = later.collect();
+
+    let (transfers, first) = (naive::transfers(&trial.world.blocks), late - 64);
+    let naive = Naive::new(&stakes, &transfers);
+    let rows = trial.pages(&as_of, Cursor::first(&as_of, Some(giant()), first, None), 1000, &naive).await;
+    assert!(!rows.is_empty() && rows == naive.movements(first, as_of.block));
+}
+
 /// Imports the giant and `others`, whose wallets have no events, and makes them all members.
 fn import_members(trial: &Trial, others: u8) -> Vec<Ownership> {
     let (stakes, ledger) = (import_giant(trial), &trial.world.ledger);
