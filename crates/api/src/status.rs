@@ -98,6 +98,14 @@ pub struct ArchiveStatus {
     pub lacks_query_log: bool,
     /// Files that no store which is up has, and that are read from the archive.
     pub uncached_files: usize,
+    /// With a bucket, the room that the stores lack to lose a zone without reading from it. During a backfill, an estimate for all of history.
+    #[serde(default)]
+    pub lacking_bytes: u64,
+    /// The same for the indexes alone, which is all that holdings need.
+    #[serde(default)]
+    pub lacking_index_bytes: u64,
+    /// Both in words, if any room is lacking.
+    pub lack_of_room: Option<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -86,6 +86,7 @@ fn summary(status: &Status) -> Vec<String> {
             HumanCount(status.unindexed_events)
         ));
     }
+    lines.extend(status.archive.lack_of_room.iter().map(|lack| format!("Room         {lack}")));
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));
     lines.extend(status.problems.iter().map(|problem| format!("Problem      {problem}")));

@@ -12,8 +12,9 @@ mod spans;
 
 pub use error::Error;
 pub use intake::Offer;
-pub use schedule::{MergePolicy, backlog, holes, is_backfilling, owner_bits, unindexed_events};
+pub use schedule::{MergePolicy, backlog, holes, is_backfilling, unindexed_events};
 pub use spans::{Spans, overlap};
+pub use store::owner_bits;
 
 use bytes::Bytes;
 use corvid::{Height, Span};
@@ -34,9 +35,6 @@ const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// It also rests this many times as long as it took to find nothing.
 const REST_FACTOR: u32 = 100;
-
-/// A run with two to this power of shards in each range of keys places each by itself. Whole ranges fill stores unevenly.
-const FINE_BITS: u8 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -197,10 +195,9 @@ impl<I: Index> Upkeep<I> {
     /// Stores each shard on the owners of its keys, and commits them.
     async fn publish(&self, grant: &Grant, Built { shape, shards, work }: &Built) -> Result<(), Error> {
         let owner_bits = owner_bits(&self.ledger.view());
-        let bits = if shape.shard_bits >= owner_bits + FINE_BITS { shape.shard_bits } else { owner_bits };
-        let range_of = |shard: u32| u64::from(shard) << 32 << (32 - shape.shard_bits) & !(u64::MAX >> bits);
+        let key_of = |shard| store::shard_key(owner_bits, *shape, shard);
         let work = |files: &mut NewFiles<'_>| {
-            work(shards.iter().map(|(shard, bytes)| files.add_keyed(range_of(*shard), bytes)).collect())
+            work(shards.iter().map(|(shard, bytes)| files.add_keyed(key_of(*shard), bytes)).collect())
         };
         Ok(self.store.publish(grant, Priority::Bulk, &[], work).await.map(drop)?)
     }

@@ -3,8 +3,9 @@
 use crate::{Index, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use ledger::runs::{MergeId, Run, RunId, Runs, Shape, Summed};
-use ledger::{COPIES, NodeName, Segment, State, Task};
+use ledger::{NodeName, Segment, State, Task};
 use std::sync::Arc;
+use store::owner_bits;
 
 /// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
 /// each size, and an entry is written once for each such step. Large ones wait for [`MergePolicy::growth`].
@@ -19,9 +20,6 @@ const MANY_RUNS: usize = 256;
 /// What a run counts as beside its entries, so that those with none are merged too.
 const EMPTY_WEIGHT: u64 = 1024;
 
-/// The keys are shared among the stores in at most two to this power of ranges.
-const MOST_OWNER_BITS: u8 = 5;
-
 #[derive(Clone, Copy, Debug)]
 pub struct MergePolicy {
     /// A merge of more entries than this is large.
@@ -30,14 +28,6 @@ pub struct MergePolicy {
     pub growth: u64,
     /// With so many runs a look-up is slow. After backfill they are then merged without a rest, and large ones like small.
     pub urgent_runs: usize,
-}
-
-/// The leading bits of a key that choose its owners. There are about as many ranges as stores, unless each has every file.
-pub fn owner_bits(view: &State) -> u8 {
-    match view.nodes.iter().filter(|node| node.info.roles.store).count() {
-        ..=COPIES => 0,
-        stores => MOST_OWNER_BITS.min(stores.next_power_of_two().ilog2() as u8),
-    }
 }
 
 pub fn has_fresh_ranges(view: &State) -> bool {

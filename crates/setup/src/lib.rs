@@ -54,6 +54,8 @@ pub enum Setup {
         consent: ChainConsent,
         #[command(flatten)]
         registries: Registries,
+        #[command(flatten)]
+        sizes: zones::Sizes,
     },
     /// Writes the configuration of a cluster that takes over from a lost one, with every change in its archive
     Restore(restore::Restore),
@@ -114,13 +116,18 @@ impl Setup {
             _ => None,
         };
         match self {
-            Setup::Init { layout, archive, chain_id, chain_key, consent, registries } => {
+            Setup::Init { layout, archive, chain_id, chain_key, consent, registries, sizes } => {
                 if !layout.signers.is_empty() {
                     consent.admit(chain_id)?;
                 }
                 let chain = Chain { id: chain_id, key: chain_key };
                 let backup = registries.into_backup(chain, runtime::block_on(1, layout.chain_kind(&chain))?)?;
-                finish(&layout.dir, &runtime::block_on(1, found(&layout, &archive, backup, "admin"))?)
+                let cluster = runtime::block_on(1, found(&layout, &archive, backup, "admin"))?;
+                let dir = Directory::new(&layout.dir)?;
+                if let Some(warning) = sizes.warning(&Vec::from_iter(dir.configs(&cluster)?.iter().map(Config::info))) {
+                    eprintln!("warning: {warning}");
+                }
+                finish(&layout.dir, &cluster)
             }
             Setup::Restore(restore) => runtime::block_on(1, restore.run()),
             Setup::AddNode { dir, node } => {

@@ -3,6 +3,30 @@
 use ledger::{NodeInfo, Roles};
 use std::collections::BTreeSet;
 
+/// What an event takes in one copy, and in its indexes, on the chains that `docs/performance.md` measures.
+const EVENT_BYTES: u64 = 68;
+const INDEX_BYTES: u64 = 26;
+
+/// The operator's estimate. `init` sees neither the nodes' disks nor the chain.
+#[derive(Default, clap::Args)]
+pub struct Sizes {
+    /// The events that history will have. With --disk-gib, it says if the stores are too small to lose a zone
+    #[arg(long, value_name = "N", requires = "disk_gib")]
+    events: Option<u64>,
+    /// The free room on each store's disk
+    #[arg(long, value_name = "GIB", requires = "events")]
+    disk_gib: Option<u64>,
+}
+
+impl Sizes {
+    pub fn warning(&self, nodes: &[NodeInfo]) -> Option<String> {
+        let (events, room) = (self.events?, self.disk_gib?.saturating_mul(1 << 30));
+        let stores = nodes.iter().filter(|node| node.roles.store).map(|node| (node.failure_domain(), room));
+        let [all, indexes] = [EVENT_BYTES, INDEX_BYTES].map(|bytes| events.saturating_mul(bytes));
+        store::Shortfall::of(stores, all, || indexes).describe()
+    }
+}
+
 /// One sentence for each zone whose loss would stop the cluster, with what to add.
 pub fn warnings<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Vec<String> {
     let nodes: Vec<&NodeInfo> = nodes.into_iter().collect();
@@ -31,13 +55,25 @@ mod tests {
     use super::*;
 
     /// Each word is a zone's letter, a number, and the initials of the node's roles.
-    fn warned(nodes: &str) -> Vec<String> {
+    fn nodes(nodes: &str) -> Vec<NodeInfo> {
         let node = |word: &str| {
             let [ledger, worker, store, query] = ['L', 'W', 'S', 'Q'].map(|role| word.contains(role));
             let zone = (!word.starts_with('n')).then(|| word[..1].to_owned());
             NodeInfo { name: word.into(), address: String::new(), zone, roles: Roles { ledger, worker, store, query } }
         };
-        warnings(&Vec::from_iter(nodes.split(' ').map(node)))
+        nodes.split(' ').map(node).collect()
+    }
+
+    fn warned(layout: &str) -> Vec<String> {
+        warnings(&nodes(layout))
+    }
+
+    #[test]
+    fn disks_that_are_too_small_to_lose_a_zone_are_named_with_what_they_lack() {
+        let warning = |disk_gib| Sizes { events: Some(1 << 30), disk_gib }.warning(&nodes("a1S b1S c1S c2L"));
+        assert_eq!([warning(None), warning(Some(65))], [None, None]);
+        assert!(warning(Some(30)).is_some_and(|it| it.contains("by 105 GiB in all") && it.ends_with("would not")));
+        assert!(warning(Some(20)).is_some_and(|it| it.ends_with("Holdings alone need 15 GiB more")));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Immutable, hash-checked files with copies on separate nodes.
 //!
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
-//! `placement` allows and a `survey` finds the least `load`, and one that is held up raises `complaints`. In the
-//! background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`,
+//! `placement` allows, to its `owners` or where a `survey` finds the least `load`. One that is held up raises `complaints`.
+//! In the background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`,
 //! `strays` and `refill`, `repair` and `scrub`. None gives a copy up without asking `last_copies`.
 //! All that concerns the archive's copies is in `archived`.
 
@@ -21,6 +21,7 @@ mod last_copies;
 mod load;
 mod memory;
 mod node;
+mod owners;
 mod placement;
 mod publish;
 mod put;
@@ -39,7 +40,7 @@ mod survey;
 mod threads;
 mod tree;
 
-pub use archived::{Traffic, collect::reserve_packs, offline::OfflineStore};
+pub use archived::{Traffic, collect::reserve_packs, offline::OfflineStore, room::Shortfall};
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;
@@ -49,6 +50,7 @@ pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
 pub use node::{Config, start};
+pub use owners::{owner_bits, shard_key};
 pub use placement::{holders, stores_by_draw};
 pub use publish::{NewFiles, Unpublished};
 pub use ranges::coalesce;

@@ -3,7 +3,6 @@
 //! The stores form fixed sets of three, and a file's copies go to one set. Nodes that fail together take a file with them
 //! only if they include a whole set, so the sets are as few as can be: most stores are in one.
 
-use itertools::Itertools;
 use jobs::rendezvous_hash;
 use ledger::{COPIES, Epoch, File, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,20 +67,6 @@ pub(crate) fn copy_sets<'a>(nodes: &'a Nodes, gone: &BTreeSet<NodeName>) -> Vec<
     sets.sort_by(|a, b| names(a).cmp(names(b)));
     sets.dedup_by(|a, b| names(a).eq(names(b)));
     sets
-}
-
-/// The set for files with `key`, in the order in which its stores take them.
-///
-/// The keys are cut into one stretch for each store, which leads its set there. An index has too few ranges to draw lots.
-pub(crate) fn owners(nodes: &Nodes, key: u64) -> CopySet<'_> {
-    let mut sets = copy_sets(nodes, &BTreeSet::new());
-    let memberships = sets.iter().flat_map(|set| names(set)).counts();
-    // So a store that is lent to other sets leads its own.
-    sets.sort_by_cached_key(|set| names(set).map(|name| memberships[name]).sum::<usize>());
-    let places = sets.iter().flat_map(|set| (0..set.len()).map(move |nth| (set, nth)));
-    let leaders = places.unique_by(|&(set, nth)| &set[nth].info.name).collect_vec();
-    let stretch = ((u128::from(key) * leaders.len() as u128) >> u64::BITS) as usize;
-    leaders.get(stretch).map_or(Vec::new(), |&(set, nth)| [&set[nth..], &set[..nth]].concat())
 }
 
 /// Fills each vacancy with the first lender in the best zones, who then goes last.

@@ -5,7 +5,8 @@ use crate::calls::Write;
 use crate::chunks::Sums;
 use crate::disk::{Batch, Stored};
 use crate::node::Local;
-use crate::placement::{names, owners, write_order, zone_mates};
+use crate::owners::Owners;
+use crate::placement::{names, write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -141,7 +142,7 @@ impl Local {
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
         let mut set = match key {
-            Some(key) => names(&owners(&self.ledger.view().nodes, key)).cloned().collect(),
+            Some(key) => names(Owners::among(&self.ledger.view().nodes).of(key)).cloned().collect(),
             None if is_large => self.choose_set(lease, parcel.size()).await,
             None => self.usual_set(),
         };

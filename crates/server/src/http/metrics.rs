@@ -124,6 +124,8 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("archive_waiting_bytes", "The size of the files that the archive lacks", Some(status.archive.waiting_bytes)),
         ("archive_missing_blocks", "Blocks through W that the archive lacks", Some(status.archive.missing_blocks)),
         ("uncached_files", "Files that are read from the archive", Some(count(status.archive.uncached_files))),
+        ("lacking_bytes", "Room that the stores lack to lose a zone", Some(status.archive.lacking_bytes)),
+        ("lacking_index_bytes", "The same for the indexes alone", Some(status.archive.lacking_index_bytes)),
         ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
         ("gaps", "Open gaps", Some(status.gaps)),
         ("lost_blocks", "Blocks through W that cannot be read", Some(status.lost_blocks)),

@@ -97,7 +97,8 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let owed = || (backlog(), accounts::unindexed_events(&view));
     let (runs_owed, unindexed_events) = tokio::task::block_in_place(owed);
     let index_backlog = node.holdings.backlog().await + runs_owed;
-    let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
+    let Survey { nodes, inventory, missing_blocks, losses, shortfall } =
+        tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
     let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
@@ -122,6 +123,9 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
             missing_blocks,
             lacks_query_log: view.record.query_log_owed.is_some(),
             uncached_files: inventory.uncached.len(),
+            lacking_bytes: shortfall.for_all,
+            lacking_index_bytes: shortfall.for_indexes,
+            lack_of_room: shortfall.describe(),
         },
         watermark: watermark_of(&view).ok(),
         restoring: check_restored(&view).err().map(|refusal| refusal.message),
@@ -158,6 +162,7 @@ struct Survey {
     missing_blocks: u64,
     /// The lost segments, in order.
     losses: Vec<(Span, Loss)>,
+    shortfall: store::Shortfall,
 }
 
 fn survey(this: &Node, view: &ledger::State) -> Survey {
@@ -184,7 +189,8 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
     };
     let (nodes, losses) =
         (view.nodes.iter().map(describe).collect(), view.losses_in(Span::new(0, Height::MAX)).collect());
-    Survey { nodes, inventory, missing_blocks: view.unarchived_blocks(), losses }
+    let shortfall = if this.archive.is_bucket() { store::Shortfall::in_view(view) } else { Default::default() };
+    Survey { nodes, inventory, missing_blocks: view.unarchived_blocks(), losses, shortfall }
 }
 
 fn lag(view: &ledger::State) -> Option<u64> {

@@ -1,19 +1,18 @@
 //! Which of the archive's files a store keeps on its disk.
 //!
-//! While it has room, it fetches the files that no store has, if no store ahead of it has room. With a bucket, it gives up its
-//! coldest when it is short of room, and takes in indexes, recent blocks and files that are read much more often.
+//! While it has room, it fetches the files that no store has, if no store ahead of it has room. With a bucket, it also takes
+//! those that only one other zone has. It gives up the least `worth` when it is short of room, or for a better file.
 
 use super::room::{EASED, FILLED, FULL, stays_under};
+use super::worth::{Class, Kinds, Worth};
 use super::{Archived, Setback, until_setback};
 use crate::chunks::Sums;
 use crate::disk::{Batch, Disk, Stored};
 use crate::node::Local;
-use crate::placement::{homes, stores_by_draw};
+use crate::placement::{homes, names, stores_by_draw};
 use crate::repair::GRACE;
 use crate::{Chore, Priority, StoreError, blocking};
-use corvid::Height;
-use imbl::OrdSet;
-use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, Node, NodeName, State, Task, Work};
+use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, Node, NodeName, State, Task, Work, are_spread};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,9 +26,6 @@ const FILLED_BESIDE_FOLDER: f64 = 0.8;
 /// no two may leave a file to each other.
 const SURELY_ROOMY: f64 = FILLED - 0.05;
 
-/// This share of the blocks counts as recent.
-const RECENT: u64 = 32;
-
 /// A file takes the place of the coldest if it has been read twice as often, and so many times more.
 const PROMOTION_READS: u64 = 256;
 
@@ -39,6 +35,13 @@ const COUNTERS: usize = 1 << 16;
 /// What one round moves. It ends in one commit.
 const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
+
+/// What a refill fetches in a second for each core. It is the less while questions on this node read from the bucket.
+const REFILL_BYTES: u64 = 8 << 20;
+const YIELDING_BYTES: u64 = 2 << 20;
+
+/// It then also rests this many times as long as a round took, so it slows down with the bucket.
+const YIELDING_SHARE: u32 = 3;
 
 /// No more last copies are begun after this long. Those that were read free no room until their round ends.
 const READ_BACK_TIME: Duration = Duration::from_secs(3);
@@ -83,30 +86,22 @@ impl Heat {
     }
 }
 
-/// The least goes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Worth {
-    class: Class,
-    reads: u64,
-    block: Height,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Class {
-    is_index_or_recent: bool,
-    is_only_copy: bool,
-    is_index: bool,
-}
-
 enum Plan {
     Evict(Vec<File>),
     Fetch(Vec<File>),
+    /// Files that holdings can do without, so questions go first.
+    Refill(Vec<File>),
 }
 
 pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk) {
     let (mut cooled, mut down_since) = (Instant::now(), BTreeMap::new());
     let capacity = || node.cache_bytes(disk);
     let is_full = || held_by(node.name(), &node.ledger.view()) as f64 > FULL * capacity() as f64;
+    let rest_until = |end: Instant| async move {
+        while Instant::now() < end && !is_full() {
+            sleep(TICK).await;
+        }
+    };
     loop {
         node.config.rounds.begin(Chore::Caching);
         let (view, now) = (State::clone(&node.ledger.view()), Instant::now());
@@ -116,7 +111,9 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
         }
         let down = view.nodes.iter().filter(|node| !node.health.up).map(|node| &node.info.name);
         down_since = down.map(|name| (name.clone(), down_since.get(name).copied().unwrap_or(now))).collect();
+        let misses = archived.traffic.lock().cache_misses;
         let planner = Planner {
+            fits_twice: !node.is_crowded(&view),
             view,
             node: node.name().clone(),
             archived: archived.clone(),
@@ -132,19 +129,32 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
         let was_full = matches!(plan, Plan::Evict(_));
         let done = match plan {
             Plan::Evict(files) => evict(node, archived, files).await,
-            Plan::Fetch(files) if files.is_empty() => Ok(0),
+            Plan::Fetch(files) | Plan::Refill(files) if files.is_empty() => Ok(0),
             Plan::Fetch(files) => fetch(node, archived, &files).await,
+            Plan::Refill(files) => {
+                let done = fetch(node, archived, &files).await;
+                let (bytes, took) = (files.iter().map(|file| file.bytes).sum(), now.elapsed());
+                let is_shared = archived.traffic.lock().cache_misses > misses;
+                rest_until(now + refill_time(bytes, took, runtime::cores() as u64, is_shared)).await;
+                done
+            }
         };
         match done.inspect_err(|error| tracing::debug!(%error, "cannot evict or fetch files")) {
             Ok(0) if was_full => sleep(idle_rest.min(FAILED_REST)).await,
-            Ok(0) => {
-                while now.elapsed() < idle_rest && !is_full() {
-                    sleep(TICK).await;
-                }
-            }
+            Ok(0) => rest_until(now + idle_rest).await,
             Ok(_) => {}
             Err(_) => sleep(FAILED_REST).await,
         }
+    }
+}
+
+/// From the start of a round of refilling until that of the next. The bucket `is_shared` if questions have read it meanwhile.
+fn refill_time(bytes: u64, took: Duration, cores: u64, is_shared: bool) -> Duration {
+    let at = |pace: u64| Duration::from_secs_f64(bytes as f64 / (pace * cores) as f64);
+    if is_shared {
+        at(YIELDING_BYTES).max(took * (1 + YIELDING_SHARE)).min(took + LONGEST_REST)
+    } else {
+        at(REFILL_BYTES)
     }
 }
 
@@ -157,37 +167,69 @@ struct Planner {
     node: NodeName,
     archived: Arc<Archived>,
     capacity: u64,
+    /// Whether the stores have room for two copies of history.
+    fits_twice: bool,
     /// The nodes that have only just gone down.
     expected_back: Vec<NodeName>,
 }
+
+type Ranked<'a> = Vec<(Worth, &'a File)>;
 
 impl Planner {
     fn plan(&self) -> Plan {
         let (uncached, held) = (self.view.inventory().uncached, held_by(&self.node, &self.view));
         let level = |share: f64| (share * self.capacity as f64) as u64;
+        let (kinds, absent) = (Kinds::of(&self.view), uncached.iter().filter_map(|id| self.view.files.get(*id)));
         if !self.archived.is_bucket() {
-            return Plan::Fetch(self.wanted(&uncached, |_| level(FILLED_BESIDE_FOLDER).saturating_sub(held)));
+            let wanted =
+                self.wanted(&kinds, self.ranked(&kinds, absent), |_| level(FILLED_BESIDE_FOLDER).saturating_sub(held));
+            return Plan::Fetch(round(wanted.into_iter().map(|(_, file)| file), ROUND_BYTES));
         }
-        let own = self.ranked(self.evictable().take_while(|_| held > level(FULL) || !uncached.is_empty()));
         if held > level(FULL) {
+            let own = self.ranked(&kinds, self.evictable());
             return Plan::Evict(round(own.into_iter().map(|(_, file)| file), held - level(EASED)));
         }
+        let lacking = self.ranked(&kinds, absent.chain(self.in_one_other_zone(&kinds)));
+        let own = self.ranked(&kinds, self.evictable().take_while(|_| !lacking.is_empty()));
         // The files of a lower class will give way.
         let mut by_class = BTreeMap::<Class, u64>::new();
         own.iter().for_each(|(worth, file)| *by_class.entry(worth.class).or_default() += file.bytes);
         let below = |class| by_class.range(..class).map(|(_, bytes)| bytes).sum::<u64>();
-        let wanted = self.wanted(&uncached, |class| level(FILLED).saturating_sub(held - below(class)));
+        let wanted = self.wanted(&kinds, lacking, |class| level(FILLED).saturating_sub(held - below(class)));
         let mut missed = std::mem::take(&mut *self.archived.missed.lock());
         missed.retain(|id| uncached.contains(id));
-        Plan::Fetch(match own.first() {
-            Some(&(least, _)) if wanted.is_empty() => self.promoted(&missed, least, level(FULL - FILLED)),
-            _ => round(wanted.iter(), level(FULL) - held + 1),
-        })
+        let (bytes, is_urgent) = (level(FULL) - held + 1, |it: &&(Worth, &File)| it.0.class == Class::Index);
+        match (own.first(), wanted.first()) {
+            (Some(&(least, _)), None) => Plan::Refill(self.promoted(&kinds, &missed, least, level(FULL - FILLED))),
+            (_, Some(best)) if is_urgent(&best) => {
+                Plan::Fetch(round(wanted.iter().take_while(is_urgent).map(|it| it.1), bytes))
+            }
+            _ => Plan::Refill(round(wanted.iter().map(|it| it.1), bytes.min(REFILL_BYTES * runtime::cores() as u64))),
+        }
     }
 
-    /// The best of the files that it should have, as far as they fit in the `room` for their class.
-    fn wanted(&self, uncached: &OrdSet<FileId>, room: impl Fn(Class) -> u64) -> Vec<File> {
-        let ranked = self.ranked(uncached.iter().filter_map(|id| self.view.files.get(*id)));
+    /// The files that a copy here would keep on the stores through the loss of any zone.
+    ///
+    /// They wait for backfill. Events get a second copy only if all would fit, and not for a holder that may come back.
+    fn in_one_other_zone<'a>(&'a self, kinds: &'a Kinds<'_>) -> impl Iterator<Item = &'a File> {
+        let here = self.view.nodes.get(&self.node).filter(|_| self.view.log.fresh_ranges().next().is_none());
+        let files = here.into_iter().flat_map(|here| self.view.files.all().values().map(move |file| (here, file)));
+        let is_needed = |&(here, file): &(&Node, &File)| {
+            let is_whole = || self.fits_twice && file.copies_up(&self.view.nodes) == file.copies.len();
+            file.is_in_bucket() && self.would_spread(here, file) && (kinds.is_index(file.id) || is_whole())
+        };
+        files.filter(is_needed).map(|(_, file)| file)
+    }
+
+    /// Whether the copies that are up lie in one zone, and `store` in another.
+    fn would_spread(&self, store: &Node, file: &File) -> bool {
+        let holders = file.copies.iter().filter_map(|copy| self.view.nodes.get(&copy.node));
+        let up = holders.filter(|holder| holder.health.up).map(|holder| &holder.info);
+        !are_spread(up.clone()) && are_spread(up.chain([&store.info]))
+    }
+
+    /// The best of the `lacking` files that it should have, as far as they fit in a round and in the `room` for their class.
+    fn wanted<'a>(&self, kinds: &Kinds<'_>, lacking: Ranked<'a>, room: impl Fn(Class) -> u64) -> Ranked<'a> {
         let (mut taken, usage) = (0, self.view.inventory().usage);
         let held = |store: &Node| usage.get(&store.info.name).map_or(0, |usage| usage.bytes);
         let fits = |(worth, file): &(Worth, &File)| {
@@ -197,18 +239,20 @@ impl Planner {
                 // Only the first makes other files give way.
                 (ahead.is_empty() || needed <= room(Class::default())) && !ahead.iter().any(has_room)
             };
-            let fits = needed <= room(worth.class) && self.stores_ahead(file).is_some_and(is_its_turn);
+            let fits = taken < ROUND_BYTES
+                && needed <= room(worth.class.displacing(file))
+                && self.stores_ahead(file, kinds.owners(file.id)).is_some_and(is_its_turn);
             taken += if fits { file.bytes } else { 0 };
             fits
         };
-        round(ranked.into_iter().rev().filter(fits).map(|(_, file)| file), ROUND_BYTES)
+        lacking.into_iter().rev().filter(fits).take(ROUND_FILES).collect()
     }
 
     /// The `missed` files of at most `bytes` that are worth much more than the `least` that it has.
-    fn promoted(&self, missed: &BTreeSet<FileId>, least: Worth, bytes: u64) -> Vec<File> {
+    fn promoted(&self, kinds: &Kinds<'_>, missed: &BTreeSet<FileId>, least: Worth, bytes: u64) -> Vec<File> {
         let hot = missed.iter().filter(|id| self.reads(**id) >= PROMOTION_READS);
         let hot = hot.filter_map(|id| self.view.files.get(*id)).filter(|it| it.bytes <= bytes && self.is_home_of(it));
-        let hot = self.ranked(hot);
+        let hot = self.ranked(kinds, hot);
         let bar = Worth { reads: 2 * least.reads + PROMOTION_READS, ..least };
         round(hot.into_iter().rev().take_while(|(worth, _)| *worth > bar).map(|(_, file)| file), bytes)
     }
@@ -216,15 +260,20 @@ impl Planner {
     /// Work on a file may go to any of its homes, and only that one sees its heat.
     fn is_home_of(&self, file: &File) -> bool {
         homes(&self.view.nodes, file.id.epoch).iter().any(|home| home.info.name == self.node)
-            && self.stores_ahead(file).is_some()
+            && self.stores_ahead(file, &[]).is_some()
     }
 
-    /// The stores that may fetch `file` before this one. `None` if this one may not at all.
-    fn stores_ahead(&self, file: &File) -> Option<Vec<&Node>> {
-        let mut stores = stores_by_draw(&self.view.nodes, file.id.epoch.0);
-        stores.retain(|store| store.takes_writes());
+    /// The stores that may fetch `file` before this one, its `owners` first. `None` if this one may not at all.
+    fn stores_ahead(&self, file: &File, owners: &[&Node]) -> Option<Vec<&Node>> {
+        let (mut stores, is_first) = (stores_by_draw(&self.view.nodes, file.id.epoch.0), self.is_uncached(file));
+        stores.retain(|store| store.takes_writes() && (is_first || self.would_spread(store, file)));
+        stores.sort_by_key(|store| names(owners).position(|it| *it == store.info.name).unwrap_or(usize::MAX));
         stores.truncate(stores.iter().position(|store| store.info.name == self.node)?);
         file.copies.iter().all(|copy| !self.expected_back.contains(&copy.node)).then_some(stores)
+    }
+
+    fn is_uncached(&self, file: &File) -> bool {
+        file.copies_up(&self.view.nodes) == 0
     }
 
     fn evictable(&self) -> impl Iterator<Item = &File> {
@@ -238,23 +287,8 @@ impl Planner {
     }
 
     /// The least first.
-    fn ranked<'a>(&self, files: impl Iterator<Item = &'a File>) -> Vec<(Worth, &'a File)> {
-        let as_index = |file: &'a File| {
-            let (is_only_copy, reads) = (file.copies_up(&self.view.nodes) <= 1, self.reads(file.id));
-            let class = Class { is_index_or_recent: true, is_only_copy, is_index: true };
-            (file.id, (Worth { class, reads, block: 0 }, file))
-        };
-        let (mut files, log) = (BTreeMap::from_iter(files.map(as_index)), &self.view.log);
-        for (&block, segment) in log.segments.iter().take(if files.is_empty() { 0 } else { usize::MAX }) {
-            let is_index_or_recent = block >= log.frontier - log.frontier / RECENT;
-            // Records are a sixtieth of history, and every answer names its block's hash.
-            for id in segment.files().filter(|id| *id != segment.records) {
-                files.entry(id).and_modify(|(worth, _)| {
-                    (worth.class, worth.block) = (Class { is_index_or_recent, is_index: false, ..worth.class }, block);
-                });
-            }
-        }
-        let mut files = Vec::from_iter(files.into_values());
+    fn ranked<'a>(&self, kinds: &Kinds<'_>, files: impl Iterator<Item = &'a File>) -> Ranked<'a> {
+        let mut files = Vec::from_iter(files.map(|file| (kinds.worth(&self.node, file, self.reads(file.id)), file)));
         files.sort_by_key(|(worth, _)| *worth);
         files
     }
@@ -310,7 +344,13 @@ async fn fetch_one(
     file: &File,
 ) -> Result<Option<(FileId, FileCopy)>, Setback> {
     let Some(copy) = file.archived else { return Ok(None) };
-    let bytes = match archived.read_all(file, copy).await {
+    let is_on_a_store = file.copies_up(&node.ledger.view().nodes) > 0;
+    let from_a_store = if is_on_a_store { node.read(file, 0..file.bytes).await.ok() } else { None };
+    let read = match from_a_store {
+        Some(bytes) => Ok(bytes),
+        None => archived.read_all(file, copy).await,
+    };
+    let bytes = match read {
         // It is being examined, and must not hold up the others.
         Err(error) if error.is_damaged_pack() || matches!(error, archive::Error::Unreadable { .. }) => return Ok(None),
         read => read?,
@@ -320,4 +360,15 @@ async fn fetch_one(
     let incarnation = node.write_here(vec![Stored::named(name, file)], Priority::Bulk, store).await;
     let incarnation = incarnation.map_err(StoreError::TooFewStores)?;
     Ok(Some((file.id, FileCopy { node: node.name().clone(), incarnation, name })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refill_yields_to_questions_at_the_bucket_and_the_more_the_slower_that_is() {
+        let seconds = |took, is_shared| refill_time(24 << 20, Duration::from_millis(took), 3, is_shared).as_secs();
+        assert_eq!([seconds(100, false), seconds(100, true), seconds(3000, true)], [1, 4, 12]);
+    }
 }

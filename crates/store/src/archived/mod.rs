@@ -2,7 +2,7 @@
 //!
 //! A large `write` goes there at once, and `upload` sends the rest behind. `read` gives checked ranges of them. `scrub` finds
 //! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too,
-//! within its `room`.
+//! by their `worth` and within its `room`.
 //!
 //! The files of one write share a pack. Each is two parts of it: its bytes, and then the hashes of its chunks.
 
@@ -14,6 +14,7 @@ pub(crate) mod room;
 pub(crate) mod scrub;
 mod upload;
 mod window;
+mod worth;
 mod write;
 
 use crate::CHUNK_BYTES;

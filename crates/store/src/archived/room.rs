@@ -3,11 +3,13 @@
 //! Each last copy is read back before it is evicted, so backfill can outrun eviction. It then waits here. If it filled the disks,
 //! the tip and the query log would stop.
 
+use super::worth::Kinds;
 use crate::StoreError;
 use crate::disk::Disk;
 use crate::node::Local;
 use crate::placement::write_order;
-use ledger::{COPIES, COPIES_BESIDE_FOLDER, Node, NodeName, State};
+use ledger::{COPIES, COPIES_BESIDE_FOLDER, FailureDomain, Node, NodeName, State};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -97,6 +99,62 @@ impl Local {
     }
 }
 
+/// The room that the stores lack to keep files in two zones each, so that the loss of any zone sends no read to the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Shortfall {
+    pub for_all: u64,
+    /// For the indexes alone, which is all that holdings need.
+    pub for_indexes: u64,
+}
+
+impl Shortfall {
+    /// Each store comes with its zone and its room. Stores that all share a zone lack more than room, and get no figure.
+    pub fn of<'a>(
+        stores: impl Iterator<Item = (FailureDomain<'a>, u64)>,
+        bytes: u64,
+        index_bytes: impl FnOnce() -> u64,
+    ) -> Self {
+        let mut zones = BTreeMap::<_, f64>::new();
+        stores.for_each(|(zone, room)| *zones.entry(zone).or_default() += room as f64);
+        let lacking = |bytes: u64| {
+            let copy = bytes as f64 / FILLED;
+            // A zone's room beyond one copy is of no use.
+            (2.0 * copy - zones.values().map(|room| room.min(copy)).sum::<f64>()) as u64
+        };
+        match lacking(bytes) {
+            for_all @ 1.. if zones.len() > 1 => Self { for_all, for_indexes: lacking(index_bytes()) },
+            _ => Self::default(),
+        }
+    }
+
+    /// Beside a bucket. During a backfill, it is for all of history.
+    pub fn in_view(view: &State) -> Self {
+        let stores = view.nodes.iter().filter(|node| node.info.roles.store && !node.draining);
+        let whole = |bytes: u64| (bytes as f64 / stored_share(view)) as u64;
+        let index_bytes = || {
+            let kinds = Kinds::of(view);
+            whole(view.files.all().values().filter(|file| kinds.is_index(file.id)).map(|file| file.bytes).sum())
+        };
+        let rooms = stores.map(|store| (store.info.failure_domain(), store.lasting_bytes().unwrap_or(u64::MAX)));
+        Self::of(rooms, whole(view.files.bytes), index_bytes)
+    }
+
+    pub fn describe(self) -> Option<String> {
+        let size = |bytes: u64| match bytes >> 30 {
+            ..10 => format!("{} MiB", bytes.div_ceil(1 << 20)),
+            _ => format!("{} GiB", bytes.div_ceil(1 << 30)),
+        };
+        let effect = match self.for_indexes {
+            0 => "Movements, transactions and SQL would then read from the archive, but holdings would not".into(),
+            bytes => {
+                format!("All questions would then read from the archive. Holdings alone need {} more", size(bytes))
+            }
+        };
+        let lack = size(self.for_all);
+        (self.for_all > 0).then(|| format!("the stores are too small to lose a zone, by {lack} in all. {effect}"))
+    }
+}
+
 /// Whether `bytes` are at most that `share` of what `store` keeps, as far as the ledger knows.
 pub(crate) fn stays_under(share: f64, store: &Node, bytes: u64) -> bool {
     store.lasting_bytes().is_none_or(|room| bytes as f64 <= share * room as f64)
@@ -117,6 +175,19 @@ fn stored_share(view: &State) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_room_to_lose_a_zone_is_two_copies_of_which_no_zone_has_more_than_one() {
+        let lacking = |rooms: &[(&str, u64)]| {
+            let stores = rooms.iter().map(|&(zone, room)| (FailureDomain::Zone(zone), room << 20));
+            let Shortfall { for_all, for_indexes } = Shortfall::of(stores, 700 << 20, || 210 << 20);
+            [for_all, for_indexes].map(|bytes| (bytes + 1000) >> 20)
+        };
+        assert_eq!(lacking(&[("a", 700), ("b", 700), ("c", 700)]), [0, 0]);
+        assert_eq!(lacking(&[("a", 250), ("a", 250), ("b", 500), ("c", 500)]), [500, 0]);
+        assert_eq!(lacking(&[("a", 9000), ("b", 100), ("c", 100)]), [800, 100]);
+        assert_eq!(lacking(&[("a", 100), ("a", 100)]), [0, 0]);
+    }
 
     /// Nothing tells a store to evict for a write that waits.
     #[test]

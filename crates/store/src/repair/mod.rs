@@ -101,7 +101,7 @@ async fn add_copies(
     grant: &Grant,
     steps: &[Step],
 ) -> (BTreeMap<(FileId, NodeName), FileCopy>, BTreeSet<NodeName>) {
-    let is_urgent = steps.iter().any(|step| step.file.is_under_replicated(nodes));
+    let is_urgent = is_urgent(steps, nodes);
     let cores = runtime::cores() as u64;
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
     let pace = if is_urgent { urgent_pace } else { CALM_BYTES_PER_MICROSECOND };
@@ -126,6 +126,15 @@ async fn add_copies(
     };
     stream::iter(parcels(steps)).for_each_concurrent(UPLOADS, upload).await;
     (added.into_inner(), failed.into_inner())
+}
+
+/// While a whole zone is down, every store sends and receives at once, and has that zone's questions too. Only last copies hurry then.
+fn is_urgent(steps: &[Step], nodes: &Nodes) -> bool {
+    let stores = || nodes.iter().filter(|node| node.info.roles.store && node.info.zone.is_some());
+    let up = BTreeSet::from_iter(stores().filter(|store| store.health.up).map(|store| &store.info.zone));
+    let has_lost_zone = stores().any(|store| !up.contains(&store.info.zone));
+    let is_last = |file: &File| file.copies_up(nodes) == 1 && file.archive_copy().is_none();
+    steps.iter().any(|Step { file, .. }| file.is_under_replicated(nodes) && (!has_lost_zone || is_last(file)))
 }
 
 /// Takes the next `time` that is free, and returns its start and end.

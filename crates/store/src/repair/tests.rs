@@ -1,7 +1,8 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
 use super::plan::{GRACE, RepairPlanner, Step};
-use crate::placement::{copy_sets, includes, owners};
+use crate::owners::Owners;
+use crate::placement::{copy_sets, includes};
 use crate::refill::Refill;
 use ledger::{
     Command, CopyName, File, FileCopy, Health, Lease, NodeInfo, NodeName, Outcome, Request, Roles, State, Task, Work,
@@ -148,8 +149,9 @@ fn name(nth: usize) -> NodeName {
 fn the_shards_of_an_index_fill_all_stores_alike_and_lie_in_two_zones() {
     for (stores, shard_bits, most) in [(3, 3, 6), (9, 4, 4), (69, 5, 2), (69, 9, 16), (70, 9, 23), (190, 10, 17)] {
         let (model, mut loads) = (Model::new(stores, 0), BTreeMap::<_, usize>::new());
+        let owners = Owners::among(&model.state.nodes);
         for shard in 0..1u64 << shard_bits {
-            let pair = &owners(&model.state.nodes, shard << (64 - shard_bits))[..2];
+            let pair = &owners.of(shard << (64 - shard_bits))[..2];
             assert_ne!(pair[0].info.zone, pair[1].info.zone);
             pair.iter().for_each(|store| *loads.entry(&store.info.name).or_default() += 1);
         }
@@ -352,6 +354,19 @@ fn repair_after_a_zones_loss_leaves_room_for_the_tip_and_goes_on_when_there_is_m
     model.run(15);
     assert_eq!(copies_up(&model.state), [3; 150]);
     assert!(model.planners.values().all(|planner| planner.space.waiting.is_empty()));
+}
+
+#[test]
+fn while_a_whole_zone_is_down_only_a_last_copy_is_repaired_in_a_hurry() {
+    let mut model = Model::new(6, 0);
+    model.write_to(&[0, 1, 2].map(name));
+    let file = model.state.files.all().values().next().unwrap().clone();
+    let steps = [Step { file, add: vec![name(3)], drop: Vec::new() }];
+    let is_urgent_without = |nth| {
+        model.kill(nth);
+        super::is_urgent(&steps, &model.state.nodes)
+    };
+    assert_eq!([2, 5, 1].map(is_urgent_without), [true, false, true]);
 }
 
 #[test]

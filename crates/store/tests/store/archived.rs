@@ -1,6 +1,6 @@
 //! Stores beside an archive.
 
-use crate::cluster::{Cluster, listing, nodes_of, noise, until};
+use crate::cluster::{Cluster, listing, nodes_of, noise, until, zones_of};
 use archive::{Archive, Fault, Memory};
 use bytes::Bytes;
 use corvid::{Header, Height};
@@ -14,7 +14,11 @@ pub const BYTES: usize = 300_000;
 impl Cluster {
     /// Its ledger has a record, and eight ranges to store.
     pub async fn beside(archive: Archive, cache_bytes: Option<u64>) -> Self {
-        let cluster = Self::with(&STORES, move |config| {
+        Self::of_beside(&STORES, archive, cache_bytes).await
+    }
+
+    async fn of_beside(names: &[&str], archive: Archive, cache_bytes: Option<u64>) -> Self {
+        let cluster = Self::with(names, move |config| {
             (config.archive, config.cache_bytes) = (Some(archive.clone()), cache_bytes);
             (config.slack, config.pack_retention) = (crate::cluster::PATIENCE, Duration::ZERO);
         });
@@ -379,6 +383,29 @@ async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
     let has_room = || cluster.view().inventory().usage[&ledger::NodeName::from("n1")].bytes < 7 * BYTES as u64 / 2;
     until("blocks are evicted", has_room).await;
     assert_eq!(nodes_of(&cluster.file(index.id)), ["n1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexes_and_records_take_the_room_for_two_zones_from_events_even_if_no_store_had_them() {
+    // Each store has room for two segments' events, and there are eight.
+    let bucket = Memory::new();
+    let mut cluster = Cluster::of_beside(&["a1", "b1", "c1"], bucket.archive(), Some(3 * BYTES as u64)).await;
+    cluster.start_with("n1", ledger::Roles { store: false, ..ledger::Roles::ALL }).await;
+    for nth in 0..8 {
+        cluster.store_segment(None, &noise(BYTES + nth)).await;
+    }
+    let is_spread = |file| zones_of(&cluster.file(file)).len() > 1;
+    until("records are in two zones", || cluster.view().log.segments.values().all(|it| is_spread(it.records))).await;
+    let index = cluster.store_index("n1", noise(BYTES + 9)).await;
+    for copy in &index.copies {
+        let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+        fs::remove_file(cluster.path(&node, copy.name)).unwrap();
+        cluster.ledger.apply(Command::Lose { node, incarnation, copies: vec![(index.id, copy.name)] }).unwrap();
+    }
+    let usage = || cluster.view().inventory().usage.values().map(|usage| usage.bytes).max().unwrap();
+    until("events have given way", || is_spread(index.id) && usage() < 5 * BYTES as u64 / 2).await;
+    let shortfall = store::Shortfall::in_view(&cluster.view());
+    assert!(shortfall.for_all > 16 * BYTES as u64 && shortfall.for_indexes == 0, "{shortfall:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
