@@ -2,6 +2,7 @@
 
 mod abi_repair;
 mod archive_watch;
+mod disks;
 mod gauge;
 mod http;
 mod node;

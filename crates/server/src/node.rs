@@ -35,9 +35,6 @@ const HTTP_NICENESS: i32 = 4;
 const WORKER_BYTES: usize = 1 << 30;
 const SHARES_ALLOWED: usize = 4;
 
-/// A disk hangs if one write or sync takes longer.
-const HUNG_DISK: Duration = Duration::from_secs(10);
-
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -152,19 +149,8 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     tokio::select! {
         served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
         refused = crate::archive_watch::watch(&node.archive, &node.ledger, config.info().roles.ledger) => refused,
-        never = report_hangs(&node) => never,
+        never = crate::disks::report(&node) => never,
         stopped = supervisor::watch(|problem| node.ledger.vitals().set_problem("tasks", problem)) => Err(stopped.into()),
-    }
-}
-
-/// The store watches its own disk. The ledger and the query log may have others, or be on a node that keeps no files.
-async fn report_hangs(node: &Node) -> ! {
-    loop {
-        for (what, stall) in [("ledger", node.ledger.disk_stall()), ("query log", node.query_log.disk_stall())] {
-            let problem = (stall > HUNG_DISK).then(|| format!("the disk of its {what} hangs"));
-            node.ledger.vitals().set_problem(&format!("disk of the {what}"), problem);
-        }
-        tokio::time::sleep(HUNG_DISK / 10).await;
     }
 }
 

@@ -17,8 +17,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 
-/// The wait for a vote, which comes only after a sync. Nothing else waits on it.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait for a vote or for entries to be taken, which comes only after a sync. Nothing else waits on it.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Sending entries of this size may keep a leader from answering promptly.
 const LARGE_BYTES: usize = 256 << 10;
@@ -231,9 +231,33 @@ impl Link {
         body: &[Bytes],
         patience: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
+        self.transfer(message, body, &net::Transfer::default(), patience).await
+    }
+
+    /// It waits past `patience` for a member that shows that it is at work. Entries that were sent again would have
+    /// newer ones with them, and so wait for another sync: on slow disks, none would ever be committed.
+    async fn send_for_sync<M: Message>(&self, message: M, patience: Duration) -> Result<M::Reply, Unreachable<Types>> {
+        let transfer = net::Transfer::default();
+        let mut reply = std::pin::pin!(self.transfer(message, &[], &transfer, patience + SYNC_TIMEOUT));
+        loop {
+            let left = patience.saturating_sub(transfer.pulse.silence());
+            match transfer.progress.unless_stalled(left, &mut reply).await {
+                Some(reply) => return reply,
+                None if transfer.pulse.silence() < patience => {}
+                None => return Err(Unreachable::new(&std::io::Error::other("it fell silent"))),
+            }
+        }
+    }
+
+    async fn transfer<M: Message>(
+        &self,
+        message: M,
+        body: &[Bytes],
+        transfer: &net::Transfer,
+        patience: Duration,
+    ) -> Result<M::Reply, Unreachable<Types>> {
         let envelope = Envelope { to: self.to, generation: self.from()?.generation, message };
-        let (address, transfer) = (self.listed.callee(), net::Transfer::default());
-        let reply = self.network.peers.transfer(&address, &envelope, body, &transfer, patience).await;
+        let reply = self.network.peers.transfer(&self.listed.callee(), &envelope, body, transfer, patience).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|absent| Unreachable::new(&absent))
     }
 }
@@ -248,12 +272,16 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
-        let bytes = request.entries.iter().map(crate::storage::log::size).sum();
-        Ok(self.send(request, &[], timeout_for(bytes)).await?.map_err(|Rejection(error)| error))
+        let patience = timeout_for(request.entries.iter().map(crate::storage::log::size).sum());
+        let reply = match request.entries.is_empty() {
+            true => self.send(request, &[], patience).await,
+            false => self.send_for_sync(request, patience).await,
+        };
+        Ok(reply?.map_err(|Rejection(error)| error))
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Poll { request, is_pre_vote: false }, &[], VOTE_TIMEOUT).await?)
+        Ok(self.send(Poll { request, is_pre_vote: false }, &[], SYNC_TIMEOUT).await?)
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {

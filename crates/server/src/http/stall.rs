@@ -5,7 +5,7 @@
 use crate::archive_watch::complaint;
 use crate::node::Node;
 use corvid::{Height, Span};
-use ledger::{Awaited, Ledger, State};
+use ledger::{Awaited, Ledger, NodeName, State};
 use std::time::{Duration, Instant};
 
 /// The most that W should lag behind a checkpoint.
@@ -27,7 +27,9 @@ pub fn archive_wait(node: &Node, view: &State) -> Option<String> {
 fn stall(view: &State, archive_wait: Option<&str>, standstill: Duration) -> Option<String> {
     let awaited = (standstill >= LAG_LIMIT).then(|| view.awaited()).flatten();
     let awaited = awaited.map(|Awaited { block, cause }| format!("W waits for block {block}: {cause}"));
-    let reasons = known_reason(view).into_iter().chain(archive_wait.map(String::from));
+    let slow = Vec::from_iter(crate::disks::slow(view).map(NodeName::as_str));
+    let slow = (awaited.is_some() && !slow.is_empty()).then(|| format!("the disks of {} are slow", slow.join(", ")));
+    let reasons = known_reason(view).into_iter().chain(slow).chain(archive_wait.map(String::from));
     reasons.chain(awaited).reduce(|reason, block| format!("{reason}; {block}"))
 }
 
