@@ -31,6 +31,7 @@ mod status;
 mod stored;
 mod tokens;
 mod transactions;
+mod tutorial;
 mod uploads;
 mod world;
 mod year_end;

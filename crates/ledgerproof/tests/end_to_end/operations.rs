@@ -33,14 +33,18 @@ pub fn assert_refused(result: Result<Value>, code: &str) {
     assert!(error.contains(code), "{error}");
 }
 
-/// Repeats a command for as long as it is told to ask again, or no node listens yet.
+/// Whether a command was told to ask again, or no node listens yet.
+pub fn is_early(complaint: &str) -> bool {
+    ["[unavailable]", "[not_ready]", "Connection refused"].iter().any(|code| complaint.contains(code))
+}
+
+/// Repeats a command for as long as it [is early](is_early).
 pub async fn verdict(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
-    const EARLY: [&str; 3] = ["[unavailable]", "[not_ready]", "Connection refused"];
     // A try that is told to ask again may have added the user.
     let arguments = &[arguments, if arguments.starts_with(&["users", "add"]) { &["--replace"] } else { &[] }].concat();
     let ask = || async {
         match cli(manifest, arguments).await {
-            Err(error) if EARLY.iter().any(|code| error.to_string().contains(code)) => Err(error),
+            Err(error) if is_early(&error.to_string()) => Err(error),
             verdict => Ok(verdict),
         }
     };
