@@ -53,6 +53,7 @@ CONTENDERS = [
     Contender("ledgerproof", contenders.ledgerproof, True, [{}]),
     Contender("clickhouse", partial(contenders.clickhouse, kind="plain"), True, [{}]),
     Contender("clickhouse-indexed", partial(contenders.clickhouse, kind="indexed"), True, [{}]),
+    Contender("clickhouse-legs", partial(contenders.clickhouse, kind="legs"), True, [{}]),
     Contender("cryo-logs", cryo_dataset("logs"), True, CRYO_SETTINGS),
     Contender("cryo-transfers", cryo_dataset("erc20_transfers"), False, CRYO_SETTINGS),
     Contender("envio", contenders.envio, False, ENVIO_SETTINGS),
@@ -132,7 +133,7 @@ def print_run(name: str, run: Run, source_cores: int) -> None:
     print(
         f"| {name} | {rows:,} | {seconds:.1f} | {rows / seconds:,.0f} | {rows / cpu:,.0f} "
         f"| {run.bytes_per_copy / rows:.1f} | {cpu / seconds:.1f} "
-        f"| {run.cost.source_cpu_seconds / seconds / source_cores:.0%} | {os.getloadavg()[0]:.0f} |",
+        f"| {run.cost.source_cpu_seconds / seconds / source_cores:.0%} | {os.getloadavg()[0]:.0f} | {run.note}",
         flush=True,
     )
 
@@ -145,11 +146,13 @@ def run_inside(scratch: Path, options: argparse.Namespace) -> None:
     output(["ip", "link", "set", "lo", "up"])
     os.sched_setaffinity(0, core_list(options.source_cores))
     profile = scratch / "profile.toml"
-    # The tip stands still and is empty. No event is malformed, as each peer would keep a different few of those.
+    # The accounts are the dense profile's. The tip stands still and is empty.
+    # No event is malformed, as each peer would keep a different few of those.
     profile.write_text(
         f"seed = {options.seed}\nhistory_events = {options.events}\n"
         f"history_blocks = {-(-options.events // EVENTS_PER_BLOCK)}\nhistory_days = 730\n"
         "block_time_ms = 86_400_000\ntip_events = [0, 0]\nfork_rate = 0\nmix = { malformed = 0 }\n"
+        "events_per_account = 500\ncontracts = 1_000_000\nitem_flows = true\n"
     )
     corvid, place = [options.binaries / "ledgerproof", "corvid"], ["--profile", str(profile), "--dir", str(scratch)]
     chain = json.loads(output([*corvid, "describe", *place]))

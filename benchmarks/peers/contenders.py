@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
-from dataclasses import replace
 from pathlib import Path
 
 from rig import (
@@ -44,7 +43,7 @@ def install_envio(work: Path) -> None:
 
 
 def ledgerproof(rig: Rig, store: Path) -> Run:
-    """Until W covers history, every file has three copies, and every fund's holdings have come back right."""
+    """Until W covers history, every file has three copies, every fund's holdings are right and no work is owed."""
     init: Command = [rig.binaries / "ledgerproof", "init", "--dir", store, "--source", f"http://{SOURCE_ADDRESS}"]
     init = [*init, "--chain-id", str(rig.chain["chain_id"]), "--chain-key", rig.chain["chain_key"]]
     nodes = [f"--node=n{node}=127.0.0.1:{7400 + 10 * node}" for node in (1, 2, 3)]
@@ -62,12 +61,10 @@ def ledgerproof(rig: Rig, store: Path) -> Run:
             processes.enter_context(running(rig.pinned(node["command"]), store / f"{node['name']}.log"))
         with subprocess.Popen([*judge, "--oracle", rig.oracle], stdout=subprocess.PIPE) as harness:
             assert harness.stdout is not None
-            # This line comes when the holdings are right. It then checks the totals of the tables.
-            if not any(line.startswith(b"W covered history") for line in harness.stdout):
+            # This line comes when the holdings are right and no work is left. It then checks the totals of the tables.
+            if not any(line.startswith(b"nothing owed") for line in harness.stdout):
                 raise BenchmarkError("the harness never said that the backfill had finished")
-            seconds = stopwatch.seconds()
-            wait_until("the rollups still owed", lambda: status("index_backlog") == 0)
-            cost = replace(stopwatch.read(bystander_pid=harness.pid), seconds=seconds)
+            cost = stopwatch.read(bystander_pid=harness.pid)
             harness.communicate()
         if harness.returncode != 0:
             raise BenchmarkError("LedgerProof's answers did not pass the harness")
@@ -94,7 +91,7 @@ def clickhouse(rig: Rig, store: Path, kind: str) -> Run:
     cryo(rig, store / "logs", "logs", request_blocks=32, chunk_blocks=512, chunks_at_once=12)
     job = [rig.work / "clickhouse/bin/python", HERE / "clickhouse_job.py"]
     found = json.loads(output(rig.pinned([*job, store / "logs", store / "data", kind])))
-    return Run(Cost(found["seconds"], found["cpu_seconds"], 0), found["rows"], found["bytes"])
+    return Run(Cost(found["seconds"], found["cpu_seconds"], 0), found["rows"], found["bytes"], found["note"])
 
 
 def envio(rig: Rig, store: Path, request_blocks: int, batch_events: int) -> Run:

@@ -45,6 +45,7 @@ class Run:
     cost: Cost
     rows: int
     bytes_per_copy: int
+    note: str = ""
 
 
 def request(url: str, body: object = None, headers: Mapping[str, str] | None = None) -> bytes:
