@@ -42,7 +42,8 @@ def show(layout: Layout, out: Path) -> None:
 
     finishes = collections.defaultdict[str, dict[str, float]](dict)
     for status in statuses:
-        for task in _work(status):
+        # Later ranges are the tip's.
+        for task in _work(status).keys() - ({"range"} if status["at"] > stored else set()):
             finishes[task] |= dict.fromkeys(status["leases"][task], status["at"])
     print("\nwhen half of the nodes, 90% and the last had held their last lease")
     for task, times in finishes.items():
