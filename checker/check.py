@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from checker import (
     judge_answers,
     judge_books,
+    judge_breaks,
     judge_edits,
     judge_history,
     judge_marks,
@@ -56,6 +57,7 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_edits.edits_are_kept,
     judge_edits.edits_take_turns,
     judge_edits.change_outcomes,
+    judge_breaks.entries_are_made_once,
     judge_history.signing_keys,
     judge_history.tokens,
     judge_history.fund_limits,
@@ -95,6 +97,7 @@ NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_history.versions_stand: {"import", "funds", "abis", "add_abi"},
     judge_edits.edits_take_turns: {"tie", "twice", "late"},
     judge_edits.change_outcomes: {"made", "unknown"},
+    judge_breaks.entries_are_made_once: {"explain", "approve", "breaks", "registers"},
     judge_history.signing_keys: {"rotate_key", "keys", "certificate"},
     judge_history.tokens: {200, 401},
     judge_history.fund_limits: {200, 403},

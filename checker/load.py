@@ -22,6 +22,7 @@ from checker.history import Ask, Entry, Json, Recorder
 from checker.people import People
 from checker.provider import Provider
 from checker.queries import QUERIES, TOKENS, UNDECODED
+from checker.sign_off import SignOff
 from checker.team import Team
 from checker.token_rules import ask_about_rules
 
@@ -67,6 +68,7 @@ class Load:
         self._team = Team(self.client, self._shared, f"{seed} {tag} team", tag)
         self._team_is_busy = threading.Lock()
         self._closing = Closing(self._admin, self._team)
+        self._sign_off = SignOff(self._team, next(iter(funds)), tag)
         self._people = People(provider, list(funds), tag) if provider else None
         self._steps = count(1)
 
@@ -98,6 +100,7 @@ class Load:
         def contend() -> None:
             with self._team_is_busy:
                 self._team.contest()
+                self._sign_off.step()
             if probes := self._probes():
                 self._team.call(*random.choice(probes))
             self.stop.wait(CONTEST_INTERVAL_S)
@@ -135,6 +138,7 @@ class Load:
                 jobs.append(pool.submit(self._people.examine, examiner.call, gives_up))
             with self._team_is_busy:
                 self._team.examine(gives_up)
+                self._sign_off.examine(gives_up)
                 self._closing.examine(examiner, gives_up)
             while not all(job.done() for job in jobs):
                 self._administer()
@@ -186,7 +190,7 @@ class Load:
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
         questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {}), ("keys", {})]
-        questions += [("users", {}), ("edited", self._team.reading)]
+        questions += [("users", {}), ("edited", self._team.reading), *self._sign_off.readings()]
         questions += [question for subject in self._shared.periods[:1] for question in about_period(subject)]
         questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
         earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))

@@ -16,6 +16,7 @@ from checker import (
     history,
     judge_answers,
     judge_books,
+    judge_breaks,
     judge_edits,
     judge_history,
     judge_marks,
@@ -426,6 +427,17 @@ class DoctoredRecords(unittest.TestCase):
         restated = [entry for entry in self.honest.answers("restatements") if "rows" in entry.traits][-1]
         self.caught_in(judge_periods.restatements, restated, lambda e: e.reply["restatements"].pop())
         self.caught_in(judge_periods.restatements, restated, lambda e: add_one(e.reply["restatements"][0], "closed"))
+
+    def test_an_entry_of_a_register_that_is_lost_or_made_twice(self) -> None:
+        promise = judge_breaks.entries_are_made_once
+        approved = self.honest.answers("approve")[0].ask["subject"]
+
+        def row(listing: Entry) -> Json:
+            return next(row for row in listing.reply["breaks"] if row["id"] == approved)
+
+        self.caught(promise, "breaks", lambda e: row(e).update(state="explained", version=2, approved_by=None))
+        self.caught(promise, "breaks", lambda e: add_one(row(e), "version"))
+        self.caught(promise, "registers", lambda e: add_one(e.reply["registers"][0], "runs"))
 
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))

@@ -68,7 +68,7 @@ pub struct Cells<'a>(&'a mut String);
 impl Cells<'_> {
     #[inline]
     pub fn text(&mut self, text: &str) {
-        if is_word(text) { self.plain(text) } else { self.plain(&csv_cell(text, ',', |_| false)) }
+        if is_word(text) { self.plain(text) } else { self.plain(&csv_cell(&inert(text), ',', |_| false)) }
     }
 
     /// A number, a hash or a time. No user may have chosen its characters.
@@ -77,6 +77,18 @@ impl Cells<'_> {
         self.0.push_str(text);
         self.0.push(',');
     }
+}
+
+/// Whether it can drive a terminal, or reorder the text around it.
+pub fn is_active(c: char) -> bool {
+    c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// The text with each such character written as an escape, apart from tabs and the ends of lines.
+pub fn inert(text: &str) -> Cow<'_, str> {
+    let is_escaped = |c: char| is_active(c) && !matches!(c, '\t' | '\n' | '\r');
+    let shown = |c: char| if is_escaped(c) { c.escape_default().to_string() } else { c.into() };
+    if text.contains(is_escaped) { text.chars().map(shown).collect() } else { text.into() }
 }
 
 /// Whether [`csv_cell`] surely leaves it as it is, as it does numbers and hashes. The loop has no branch, and so uses vectors.

@@ -6,7 +6,7 @@ pub mod rows;
 pub mod status;
 mod zone;
 
-pub use csv::{Cells, Csv, csv_cell};
+pub use csv::{Cells, Csv, csv_cell, inert, is_active};
 pub use zone::{parse_zone, split_zone, zone_of};
 
 /// The largest request body that is held in memory.
@@ -22,6 +22,9 @@ pub const CHANGE_ID: &str = "change-id";
 
 /// The largest file of books or funds. Those are not held in memory.
 pub const MAX_TABLE_BYTES: usize = 1 << 30;
+
+/// The files that are attached to one explanation, together.
+pub const MAX_ATTACHED_BYTES: usize = 32 << 20;
 
 /// What became of the change with some [`CHANGE_ID`].
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]

@@ -9,6 +9,9 @@ pub const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount
     tx_hash token_id time whole_amount whole_balance wallet_count wallets negative movement_id";
 pub const WALLET_COLUMNS: &str =
     "wallet token symbol whole_amount amount decimals undecoded unexplained token_id negative";
+pub const BREAK_COLUMNS: &str = "id register compared run_block period fund token token_id symbol wallet kind state whole_books \
+    whole_chain whole_difference books chain difference value date tx_hash block version opened_at note events \
+    explained_by explained_at approved_by approved_at";
 
 /// What a list in pages is narrowed to.
 #[derive(Default, PartialEq, Serialize, Deserialize)]

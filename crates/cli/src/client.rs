@@ -44,7 +44,7 @@ pub struct Call {
     query: Vec<(&'static str, String)>,
     body: Bytes,
     content_type: Option<String>,
-    /// All attempts at an admin's change have this ID.
+    /// All attempts at a change have this ID.
     change_id: Option<String>,
 }
 
@@ -87,7 +87,7 @@ impl Call {
         Self { content_type: Some(format!("multipart/form-data; boundary={boundary}")), ..self.body(form) }
     }
 
-    /// Marks an admin's change. An attempt that is given up then cannot undo a later change, whenever it arrives.
+    /// Marks a change. An attempt that is given up then cannot undo a later change, whenever it arrives.
     pub fn fenced(self) -> Self {
         Self { change_id: Some(format!("{:032x}", rand::random::<u128>())), ..self }
     }

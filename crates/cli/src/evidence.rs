@@ -101,7 +101,7 @@ pub struct Output {
     /// Also writes a page fit to print
     #[arg(long, value_name = "PAGE")]
     html: Option<PathBuf>,
-    /// Whom the page, or a package, names as its preparer [default: a line to write on]
+    /// Whom the page names as its preparer. A package always names the user who makes it [default: a line to write on]
     #[arg(long, value_name = "NAME")]
     preparer: Option<String>,
 }
@@ -129,7 +129,10 @@ impl Certify {
                 !has_own_terms && !self.versions.are_given() && self.output.html.is_none(),
                 "a package has its period's blocks, versions and log, and an index for its page: leave those options out"
             );
-            let call = self.package.order(period, [self.fund, self.wallet], self.statement, self.output.preparer)?;
+            if self.output.preparer.is_some() {
+                eprintln!("note: a package names the user who makes it, so --preparer is ignored");
+            }
+            let call = self.package.order(period, [self.fund, self.wallet], self.statement)?;
             let (verdict, manifest, keys) = package::fetch(options, &call, out).await?;
             return announce(options.format, out, &verdict, &manifest, keys);
         }

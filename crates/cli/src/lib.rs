@@ -2,6 +2,7 @@
 
 mod administer;
 mod ask;
+mod breaks;
 mod client;
 mod download;
 mod evidence;
@@ -22,6 +23,7 @@ mod wait;
 
 pub use administer::Administer;
 pub use ask::Ask;
+pub use breaks::Breaks;
 pub use client::{Call, Client};
 pub use evidence::Evidence;
 pub use period::Period;

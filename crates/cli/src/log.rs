@@ -64,7 +64,7 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
     let cannot_write = || format!("cannot write {}", out.display());
     let mut file = Partial::create(out).with_context(cannot_write)?;
     save(client, call, &mut file).await?;
-    let Backup { losses, archive_flaws, .. } =
+    let Backup { losses, archive_flaws, lacking_papers, .. } =
         Backup::read(file.path()).context("the reply is incomplete or damaged")?;
     file.persist().with_context(cannot_write)?;
     let is_new = |loss: &&Loss| !loss.is_routine() && known_until.is_none_or(|known| loss.until > known);
@@ -80,6 +80,12 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
         "the backup is saved, but the archive cannot give everything back\n  {}\nKeep the nodes and their disks, \
          and try again once the cluster has mended it.",
         archive_flaws.join("\n  ")
+    );
+    ensure!(
+        lacking_papers.is_empty(),
+        "the backup is saved, but {} files of the registers of breaks could not be read for it. Start the nodes that are down \
+         and try again.",
+        lacking_papers.len()
     );
     Ok(())
 }

@@ -32,13 +32,7 @@ impl PackageOptions {
         self.funds.is_some() || !self.include.is_empty()
     }
 
-    pub fn order(
-        &self,
-        period: &str,
-        [fund, wallet]: [Option<String>; 2],
-        is_statement: bool,
-        preparer: Option<String>,
-    ) -> Result<Call> {
+    pub fn order(&self, period: &str, [fund, wallet]: [Option<String>; 2], is_statement: bool) -> Result<Call> {
         let text = |path: &PathBuf| {
             String::from_utf8(read_upload(path)?).with_context(|| format!("{} is not text in UTF-8", path.display()))
         };
@@ -47,7 +41,6 @@ impl PackageOptions {
         let names = lines.map(str::trim).filter(|name| !name.is_empty()).chain(fund.as_deref());
         let order = json!({
             "period": period,
-            "preparer": preparer,
             "funds": (listed.is_some() || fund.is_some()).then(|| Vec::from_iter(names)),
             "wallets": wallet.map(|wallet| [wallet]),
             "kind": is_statement.then_some("statement"),

@@ -26,7 +26,7 @@ const GROUP_COLUMNS: &str = "token symbol event cause rule events funds first_bl
 const SHOWN_GROUPS: usize = 40;
 
 /// A reply that has a list of rows.
-trait Page: DeserializeOwned + Into<Value> {
+pub trait Page: DeserializeOwned + Into<Value> {
     /// It may lack the rows.
     fn reply(&self) -> &Value;
 
@@ -146,7 +146,7 @@ pub async fn summary(client: &Client, format: Format, question: impl FnOnce(Call
 }
 
 /// CSV is written page by page, so it has no limit on size. The other formats get all rows in one reply.
-async fn read(
+pub async fn read(
     format: Format,
     pages: impl Stream<Item = Result<impl Page>>,
     list: &str,
@@ -169,7 +169,7 @@ fn cursor_pages<P: Page>(
     pages(client, question(page()), move |next| page().with("cursor", Some(next)))
 }
 
-fn pages<P: Page>(client: &Client, first: Call, after: impl Fn(&str) -> Call) -> impl Stream<Item = Result<P>> {
+pub fn pages<P: Page>(client: &Client, first: Call, after: impl Fn(&str) -> Call) -> impl Stream<Item = Result<P>> {
     stream::try_unfold((Some(first), after), move |(call, after)| async move {
         let Some(call) = call else { return Ok(None) };
         let page: P = client.json(&call).await?;

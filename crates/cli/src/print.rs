@@ -9,7 +9,7 @@ use std::io::{Write, stdout};
 
 pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
-pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
+pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock, the open gaps or the breaks,";
 
 const OMITS_ITEMS: &str = "\nThis leaves out ERC-721 and ERC-1155 items";
 
@@ -128,6 +128,6 @@ fn is_number(text: &str) -> bool {
 /// Text from the chain must not drive the terminal.
 fn printable(text: &str) -> String {
     let mut shown = String::with_capacity(text.len());
-    text.chars().for_each(|c| if c.is_control() { shown.extend(c.escape_default()) } else { shown.push(c) });
+    text.chars().for_each(|c| if api::is_active(c) { shown.extend(c.escape_default()) } else { shown.push(c) });
     shown
 }

@@ -26,6 +26,9 @@ pub struct Reconcile {
     /// Where the period of the transactions starts, in the form of --at [default: before block 0]
     #[arg(long, conflicts_with = "balances")]
     after: Option<String>,
+    /// Also keeps this run, and its breaks in the register NAME, for `breaks` to list, explain and approve
+    #[arg(long, value_name = "NAME")]
+    save: Option<String>,
     #[command(flatten)]
     bound: BoundOptions,
     #[command(flatten)]
@@ -108,6 +111,7 @@ impl Reconcile {
     pub async fn run(self, client: &Client, format: Format) -> Result<ExitCode> {
         format.check_printable()?;
         let call = self.comparison.upload("reconcile", self.balances.as_deref())?.expect("a file is required");
+        let call = if self.save.is_some() { call.with("save", self.save).fenced() } else { call };
         let reply = client.bytes(&self.bound.add_to(call).with("fund", self.fund).with("after", self.after)).await?;
         let reply: serde_json::Value = serde_json::from_slice(&reply)?;
         let Verdict { agrees, warnings } = Verdict::deserialize(&reply)?;

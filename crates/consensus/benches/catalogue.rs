@@ -64,6 +64,7 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
             |node: &ledger::Node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name: id };
         File {
             archived: None,
+            is_original: false,
             id,
             hash: hash_before(span.end + id.seq),
             bytes: 10 << 20,

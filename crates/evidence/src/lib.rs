@@ -28,7 +28,7 @@ pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
 pub use document::{Bound, Claim, Dispute, Document, Event, Extension, Head, Since};
 pub use history::{Conflict, check_no_conflict, check_one_log};
 pub use issue::{Draft, IssueError};
-pub use page::{IndexPart, PAGE_STYLE, Preparation};
+pub use page::{BreakList, IndexPart, PAGE_STYLE, Preparation, ShownBreak};
 pub use prover::{ProofError, Prover, Tree};
 pub use reconciliation::Amount;
 pub use rejection::Rejection;

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 pub const MANIFEST: &str = "manifest.json";
 pub const INDEX_PAGE: &str = "index.html";
 pub const INDEX_TABLE: &str = "index.csv";
+pub const BREAKS_TABLE: &str = "breaks.csv";
 
 /// How the name of a certificate that the preparer added begins.
 pub const INCLUDED: &str = "included";
@@ -154,6 +155,22 @@ pub fn is_file_name(name: &str) -> bool {
     name.starts_with(is_plain) && name.ends_with(is_plain) && name.chars().all(|c| is_safe(c) || c == '~')
 }
 
+fn safe_words(text: &str) -> String {
+    Vec::from_iter(text.split(|c| !is_safe(c)).filter(|word| !word.is_empty())).join("-")
+}
+
+fn trimmed(text: &str) -> &str {
+    text.trim_matches(|c: char| !c.is_ascii_alphanumeric())
+}
+
+/// `prefix` must be safe, and the attachment's alone. The name keeps its ending, unless that is a certificate's.
+pub fn attachment_name(prefix: &str, name: &str) -> String {
+    let words = safe_words(name);
+    let name = format!("{prefix} {}", &words[words.len().saturating_sub(STEM_CHARS)..]);
+    let name = trimmed(&name);
+    if name.to_ascii_lowercase().ends_with(CERTIFICATE) { format!("{name}.txt") } else { name.into() }
+}
+
 /// Names a package's certificates. No two get names that a file system could take for one.
 #[derive(Default)]
 pub struct FileNames(BTreeSet<String>);
@@ -161,8 +178,8 @@ pub struct FileNames(BTreeSet<String>);
 impl FileNames {
     /// `title` itself, if that is safe and free. Otherwise its safe characters, a `~` and some of its hash.
     pub fn take(&mut self, title: &str) -> String {
-        let words = Vec::from_iter(title.split(|c| !is_safe(c)).filter(|word| !word.is_empty())).join("-");
-        let stem = words[..words.len().min(STEM_CHARS)].trim_matches(|c: char| !c.is_ascii_alphanumeric());
+        let words = safe_words(title);
+        let stem = trimmed(&words[..words.len().min(STEM_CHARS)]);
         let own = (stem == title && !stem.is_empty() && !is_device(stem)).then(|| format!("{stem}{CERTIFICATE}"));
         let (stem, hash) =
             (if stem.is_empty() { "fund".into() } else { stem.replace('.', "-") }, sha256(title.as_bytes()));
@@ -186,6 +203,18 @@ fn is_device(stem: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_attachment_gets_a_safe_name_that_is_no_certificates() {
+        let long = format!("{}.pdf", "a".repeat(196));
+        let names =
+            ["advice.pdf", "a.JSON", "<b>.json ", "基金", &long].map(|name| attachment_name("B-1 file 1", name));
+        assert_eq!(
+            names[..4],
+            ["B-1 file 1 advice.pdf", "B-1 file 1 a.JSON.txt", "B-1 file 1 b-.json.txt", "B-1 file 1"]
+        );
+        assert!(names.iter().all(|it| is_file_name(it) && it.len() < 100) && names[4].ends_with(".pdf"));
+    }
 
     #[test]
     fn any_funds_get_safe_and_distinct_file_names_and_plain_ones_their_own() {

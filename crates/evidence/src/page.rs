@@ -2,9 +2,11 @@
 //!
 //! The template engine escapes all text.
 
+mod breaks;
 mod index;
 mod reconciled;
 
+pub use breaks::{BreakList, ShownBreak};
 pub use index::IndexPart;
 
 use crate::report::Label;
@@ -33,7 +35,7 @@ const LEGEND: &str = "Amounts are in whole tokens, with the smallest unit below.
 #[derive(Clone, Debug, Default)]
 pub struct Preparation {
     pub time_ms: Millis,
-    /// It is never taken from an account, whose name the firm may not want to give out.
+    /// A package's is the user who made it. A lone certificate's page has any name, or none, since that is not signed.
     pub by: Option<String>,
 }
 

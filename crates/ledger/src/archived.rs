@@ -90,7 +90,7 @@ impl File {
 
     /// Whether it is safe with no copy on any store.
     pub fn is_in_bucket(&self) -> bool {
-        self.archive_copy().is_some_and(|copy| copy.in_bucket)
+        !self.is_original && self.archive_copy().is_some_and(|copy| copy.in_bucket)
     }
 }
 
@@ -147,8 +147,12 @@ impl State {
         suspects.filter(|(_, it)| it.files().any(|id| older.contains(&id))).map(|(_, it)| it.span().len()).sum()
     }
 
-    /// Whether the files that `task` commits must be in the archive already, since they stand in for some that are.
+    /// Whether the files that `task` commits must be in the archive already, since they stand in for some that are,
+    /// or are acknowledged as soon as the record has their commit.
     pub fn must_archive(&self, task: &Task) -> bool {
+        if *task == Task::Workpapers {
+            return self.record.has_begun();
+        }
         let (Task::Rewrite(span) | Task::Decode(_, span)) = task else { return false };
         self.log.segments_in(*span).any(|segment| self.is_archived(segment))
     }

@@ -162,6 +162,10 @@ pub struct Genesis {
     pub chain_kind: ChainKind,
     #[serde(default)]
     pub periods: crate::Periods,
+    /// Only a backup has them. A successor keeps its predecessor's.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub workpapers: Option<crate::workpapers::Head>,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.
@@ -245,6 +249,7 @@ pub enum Work {
     /// The file of a job on funds' sums.
     Sums(FileId),
     Emitters(crate::accounts::EmitterTable),
+    Workpapers(crate::workpapers::Change),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

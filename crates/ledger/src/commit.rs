@@ -23,6 +23,7 @@ impl Work {
             Work::Accounts(work) => work.runs.files(),
             Work::Sums(file) => vec![*file],
             Work::Emitters(table) => table.files.clone(),
+            Work::Workpapers(change) => change.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
@@ -64,6 +65,7 @@ impl State {
             (Task::Accounts(family, task), Work::Accounts(work)) => self.commit_accounts(family, task, *work)?,
             (Task::Sums(job), Work::Sums(file)) => self.sums.commit(job, file)?,
             (Task::Emitters(family), Work::Emitters(table)) => self.commit_emitters(family, table)?,
+            (Task::Workpapers, Work::Workpapers(change)) => self.change_workpapers(change)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
@@ -88,7 +90,8 @@ impl State {
         expected.sort_unstable();
         require!(given == expected, "a commit must list exactly the files that its work refers to");
         self.check_archived(lease, &files)?;
-        for file in files {
+        for mut file in files {
+            file.is_original = lease.task == Task::Workpapers;
             let required = self.nodes.copies_required().min(file.copies_wanted());
             for (nth, copy) in file.copies.iter().enumerate() {
                 self.check_receipt(lease, copy)?;

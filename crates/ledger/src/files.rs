@@ -30,6 +30,10 @@ pub struct File {
     pub copies: Vec<FileCopy>,
     #[serde(deserialize_with = "crate::stored::added_since_0_4")]
     pub archived: Option<ArchiveCopy>,
+    /// Nothing can make it again, so the archive stands in for none of its copies. Its commit decides this.
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub is_original: bool,
 }
 
 impl File {
@@ -43,7 +47,8 @@ impl File {
 
     /// The copies that it should have on stores. It may keep up to [`COPIES`].
     pub fn copies_wanted(&self) -> usize {
-        self.archive_copy().map_or(COPIES, |it| if it.in_bucket { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER })
+        let stand_in = self.archive_copy().filter(|_| !self.is_original);
+        stand_in.map_or(COPIES, |it| if it.in_bucket { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER })
     }
 
     pub fn is_under_replicated(&self, nodes: &Nodes) -> bool {

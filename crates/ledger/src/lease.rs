@@ -28,12 +28,14 @@ pub enum Task {
     Sums(crate::sums::JobId),
     /// Write a family's table of emitters anew.
     Emitters(Family),
+    /// Add one entry to the workpapers.
+    Workpapers,
 }
 
 impl Task {
     fn excludes(&self, other: &Task) -> bool {
         match (self, other) {
-            (Task::Tip, Task::Tip) => true,
+            (Task::Tip, Task::Tip) | (Task::Workpapers, Task::Workpapers) => true,
             (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
             (Task::Index(a), Task::Index(b)) => a.excludes(b),
             (Task::Locate(RunTask::Shard(..)) | Task::Accounts(_, RunTask::Shard(..)) | Task::Sums(_), _) => {

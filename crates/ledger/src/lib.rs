@@ -57,6 +57,7 @@ mod vitals;
 mod waiting;
 pub mod warning;
 mod workers;
+pub mod workpapers;
 mod zones;
 
 pub use accepted_loss::AcceptedLosses;

@@ -1,5 +1,6 @@
 //! What a ledger holds, for an operator who must choose between two.
 
+use crate::workpapers::End;
 use crate::{Access, Nodes, SignIn, State, digest};
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ impl State {
             decoders,
             access,
             periods,
+            workpapers,
             // Two ledgers of one cluster have the same.
             chain: _,
             cluster: _,
@@ -83,6 +85,8 @@ impl State {
             );
             lines.push(format!("period {name:?}: {after}at {}, {versions}, digest {}", terms.at, digest(period)));
         }
+        let End { entries, digest } = workpapers.end;
+        lines.extend((entries > 0).then(|| format!("registers of breaks: {entries} entries, digest {digest}")));
         [lines, of_nodes(nodes), of_access(access)].concat()
     }
 }

@@ -132,7 +132,7 @@ impl Command {
         let is_sign_out = matches!(self, Self::Sessions(SessionChange::Close(_) | SessionChange::Void(_)));
         // A restore is refused until the record has this.
         let ends_mending = matches!(self, Self::ReportArchive(crate::ArchiveReport::QueryLogPutBack(_)));
-        matches!(self, Self::Admin(_))
+        matches!(self, Self::Admin(_) | Self::Commit { work: crate::Work::Workpapers(_), .. })
             || ends_mending
             || is_founding
             || is_of_nodes

@@ -91,6 +91,9 @@ pub struct State {
     #[serde(deserialize_with = "crate::stored::added_since_0_6")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub sums: crate::sums::Sums,
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub workpapers: crate::workpapers::Head,
 }
 
 impl Serialize for State {
@@ -204,6 +207,7 @@ impl State {
             numberings: self.numberings.clone(),
             chain_kind: self.chain_kind,
             periods: self.periods.clone(),
+            workpapers: None,
         })
     }
 
@@ -370,7 +374,11 @@ impl State {
             numberings,
             chain_kind,
             periods,
+            workpapers,
         } = genesis;
+        if let Some(head) = workpapers {
+            self.workpapers = head;
+        }
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
@@ -436,7 +444,7 @@ impl State {
             Task::Sums(job) => self.sums.jobs.contains_key(job),
             Task::Index(_) => !self.rules.indexes_by_account(),
             Task::Emitters(family) => self.is_indexed(*family),
-            Task::Copy | Task::Archive => true,
+            Task::Copy | Task::Archive | Task::Workpapers => true,
         };
         if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }
     }

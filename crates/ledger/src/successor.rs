@@ -86,6 +86,7 @@ impl State {
             locator: next.locator,
             accounts: next.accounts,
             sums: next.sums,
+            workpapers: next.workpapers,
             results: next.results,
             result_order: next.result_order,
             index_generation: next.index_generation,

@@ -39,6 +39,9 @@ enum Command {
     /// Closes a period, lists the closed ones, or shows what has been restated in one
     #[command(subcommand)]
     Period(cli::Period),
+    /// Lists the breaks of saved reconciliations, and explains and approves them
+    #[command(subcommand)]
+    Breaks(cli::Breaks),
     #[command(flatten)]
     Administer(cli::Administer),
     #[command(flatten)]
@@ -78,6 +81,7 @@ fn main() {
         Command::Ask(ask) => block_on(1, ask.run(client)),
         Command::Evidence(evidence) => block_on(cores, evidence.run(client)),
         Command::Period(period) => block_on(1, period.run(client)),
+        Command::Breaks(breaks) => block_on(1, breaks.run(client)),
         Command::Administer(administer) => block_on(1, administer.run(client)),
         Command::Account(account) => block_on(1, account.run(client)).map(done),
         Command::Node(node) => node.run().map(done),

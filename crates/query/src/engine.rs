@@ -79,6 +79,8 @@ pub struct Config {
     pub locator: Option<Arc<locator::Locator>>,
     /// Without it, the list of gaps has only what the ledger holds.
     pub examine: Option<crate::Examine>,
+    /// Without it there is no table `breaks`.
+    pub breaks: Option<crate::BreaksSource>,
 }
 
 impl Config {
@@ -104,6 +106,7 @@ impl Config {
             holdings: None,
             locator: None,
             examine: None,
+            breaks: None,
         }
     }
 }

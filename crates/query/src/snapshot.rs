@@ -20,6 +20,7 @@ pub struct Snapshot {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) locator: Option<Arc<Locator>>,
     pub(crate) examine: Option<crate::Examine>,
+    pub(crate) breaks: Option<crate::BreaksSource>,
     pub(crate) holders: Arc<Holders>,
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
@@ -59,8 +60,21 @@ impl Snapshot {
             };
             horizon = Some(Horizon { block, time, time_falls, stated });
         }
-        let (locator, examine) = (config.locator.clone(), config.examine.clone());
-        Ok(Self { stamp, ask, view, store, locator, examine, holders, decoder, horizon, so_far: ask.so_far, bound })
+        let (locator, examine, breaks) = (config.locator.clone(), config.examine.clone(), config.breaks.clone());
+        Ok(Self {
+            stamp,
+            ask,
+            view,
+            store,
+            locator,
+            examine,
+            breaks,
+            holders,
+            decoder,
+            horizon,
+            so_far: ask.so_far,
+            bound,
+        })
     }
 
     /// Fails while no block can be answered for.

@@ -221,6 +221,47 @@ interface Break extends Token, Assessed {
   difference: string;
 }
 
+interface SavedRun {
+  register: string;
+  compared: "balances" | "transactions";
+  block: number;
+  period: string | null;
+  saved_by: string;
+  saved_at: string;
+}
+
+type BreakState = "open" | "explained" | "approved" | "cleared";
+
+type Register = Record<BreakState, number> & { register: string; last_run: SavedRun };
+
+interface Attachment {
+  name: string;
+  bytes: number;
+  sha256: string;
+}
+
+/** A break of a register. */
+interface KeptBreak extends Omit<Break, "kind"> {
+  id: string;
+  register: string;
+  run_block: number;
+  period: string | null;
+  kind: string;
+  date?: string;
+  tx_hash?: string;
+  state: BreakState;
+  version: number;
+  note: string | null;
+  events: string[];
+  files: Attachment[];
+  explained_by: string | null;
+  explained_at: string | null;
+  approved_by: string | null;
+  approved_at: string | null;
+}
+
+type BreakStep = KeptBreak & { step: string; by: string; time: string };
+
 interface Diagnosis {
   event: string | null;
   topic0: string | null;
@@ -273,6 +314,7 @@ type Reconciled<Row> = Answer & {
   materiality?: Materiality;
   named_wallets?: { funds: string[]; summed?: boolean };
   not_in_books: string[];
+  saved?: SavedRun & { added: number; reopened: number; cleared: number };
   shared_wallets: SharedWallet[];
 };
 type Reconciliation = Reconciled<Break>;

@@ -10,6 +10,7 @@ mod postgres;
 mod restorable;
 mod rotation;
 mod sign_in;
+mod sql_breaks;
 mod sql_holdings;
 
 pub use node::Run;

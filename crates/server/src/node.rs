@@ -53,6 +53,7 @@ pub struct Node {
     pub holdings: Arc<Holdings>,
     pub engine: Arc<query::Engine>,
     pub query_log: Arc<QueryLog>,
+    pub workpapers: Arc<workpapers::Workpapers>,
     pub export_spool: Spool,
     pub admission: Admission,
     pub sign_in: crate::sign_in::Cache,
@@ -228,6 +229,13 @@ fn start(
         engine_config.threads = 1;
     }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
+    let workpapers =
+        Arc::new(workpapers::Workpapers::new(ledger.clone(), store.clone(), crate::sql_breaks::closed_periods));
+    if roles.query {
+        let (workpapers, archive) = (workpapers.clone(), archive.clone());
+        tokio::spawn(supervisor::restarting("workpapers", move || workpapers.clone().follow(archive.clone())));
+    }
+    engine_config.breaks = Some(crate::sql_breaks::source(workpapers.clone()));
     engine_config.locator = Some(locator);
     engine_config.examine = Some(Arc::new(move |blocks, hash| {
         let ingest = ingest.clone();
@@ -244,6 +252,7 @@ fn start(
     let (maintained, old_pieces) = (query_log.clone(), store.clone());
     tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain(old_pieces.clone())));
     Ok(Node {
+        workpapers,
         ledger,
         peers,
         archive,

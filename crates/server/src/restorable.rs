@@ -15,9 +15,10 @@ const POLL: Duration = Duration::from_millis(100);
 /// Why a restore would fail, or lack something. `files` is what reading the archive's files has just shown.
 pub async fn archive_flaws(node: &Node, files: &NodeCheck) -> Vec<String> {
     let unread = files.error.as_ref().map(|error| format!("its files could not all be read: {error}"));
-    let (record, missing) = tokio::join!(record_flaw(node), missing_blocks(node));
+    let (record, (missing, workpapers)) = tokio::join!(record_flaw(node), lacking(node));
     let missing = (missing > 0).then(|| format!("it lacks {missing} certified blocks"));
-    [record, unread, missing].into_iter().flatten().collect()
+    let workpapers = (workpapers > 0).then(|| format!("it lacks {workpapers} files of the registers of breaks"));
+    [record, unread, missing, workpapers].into_iter().flatten().collect()
 }
 
 async fn record_flaw(node: &Node) -> Option<String> {
@@ -34,13 +35,15 @@ async fn record_flaw(node: &Node) -> Option<String> {
     }
 }
 
-async fn missing_blocks(node: &Node) -> u64 {
+/// Certified blocks, and files of the workpapers.
+async fn lacking(node: &Node) -> (u64, usize) {
     let deadline = Instant::now() + UPLOAD_PATIENCE;
     loop {
         let view = node.ledger.view();
         let (missing, are_lost) = (view.unarchived_blocks(), view.losses_in(Span::new(0, Height::MAX)).count() > 0);
-        if missing == 0 || are_lost || Instant::now() >= deadline {
-            return missing;
+        let workpapers = view.unarchived_workpapers();
+        if ((missing == 0 || are_lost) && workpapers == 0) || Instant::now() >= deadline {
+            return (missing, workpapers);
         }
         sleep(POLL).await;
     }

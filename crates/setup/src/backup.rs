@@ -1,11 +1,11 @@
-//! The file that names a cluster's archive, and holds its registries in case that is lost. A new cluster is founded from one too.
+//! The file that names a cluster's archive, and holds its registries and workpapers in case that is lost. A new cluster is founded from one too.
 
 use super::wrapping::WrappingKey;
 use super::{archiving, checksum};
 use anyhow::{Context, Result, bail};
 use archive::{Archive, Location};
 use corvid::B256;
-use ledger::{Conflict, Genesis, Revision, State};
+use ledger::{Conflict, Genesis, Revision, State, workpapers::Paper};
 use query_log::Loss;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct Backup {
     /// Why a restore from the archive would then have failed, or lacked blocks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archive_flaws: Vec<String>,
+    /// The files of the workpapers that could not be read for it. [`Self::stream`] writes this last.
+    #[serde(default, skip_serializing)]
+    pub lacking_papers: Vec<Paper>,
     /// The file that it was read from. One of 0.4.0 or earlier also has the query log, which is never held in memory.
     #[serde(skip)]
     pub file: Option<PathBuf>,
@@ -69,8 +72,8 @@ struct FirstFormat {
 
 impl Backup {
     pub fn new(genesis: Genesis) -> Self {
-        let (losses, archive_flaws) = Default::default();
-        Self { format: FORMAT, genesis, has_shared_secret: false, archive: None, losses, archive_flaws, file: None }
+        let (has_shared_secret, archive, losses, archive_flaws, lacking_papers, file) = Default::default();
+        Self { format: FORMAT, genesis, has_shared_secret, archive, losses, archive_flaws, lacking_papers, file }
     }
 
     pub fn read(path: &Path) -> Result<Self> {

@@ -15,6 +15,22 @@ fn trailer(checksum: B256) -> Vec<u8> {
     format!("{FIELD}{checksum}{END}").into_bytes()
 }
 
+/// The same for text that is written in pieces.
+#[derive(Default)]
+pub struct Running(Sha256);
+
+impl Running {
+    pub fn add(&mut self, piece: Vec<u8>) -> Vec<u8> {
+        self.0.update(&piece);
+        piece
+    }
+
+    /// What ends the object.
+    pub fn trailer(self) -> Vec<u8> {
+        trailer(B256::new(self.0.finalize().into()))
+    }
+}
+
 /// The text of an object that has fields, with its checksum added, and the checksum.
 pub fn add(mut object: Vec<u8>) -> (Vec<u8>, B256) {
     assert_eq!(object.pop(), Some(b'}'));

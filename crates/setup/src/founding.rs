@@ -41,6 +41,7 @@ pub async fn found(layout: &Layout, archive: &Choice, mut backup: Backup, admin:
     let (archive, keys) = founding.new_archive().await?;
     if backup.genesis.restored.is_some() {
         query_log::restore(&archive, backup.file.as_deref()).await?;
+        backup.unpack_papers(&archive).await?;
     }
     let admin = Admin::add(&mut backup, admin, &keys.wrapping)?;
     founding.write(backup, admin, &keys)

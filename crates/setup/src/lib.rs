@@ -16,6 +16,7 @@ mod lock;
 mod missing_blocks;
 mod moving;
 mod owner;
+mod papers;
 mod pointer;
 mod predecessor;
 mod restore;

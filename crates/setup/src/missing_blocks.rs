@@ -22,12 +22,25 @@ pub async fn unlisted(archive: &Archive, state: &State) -> Result<u64> {
     Ok(count_blocks(state, |file| file.archive_copy().is_none_or(|copy| !is_there(copy.pack))))
 }
 
+/// How many files of the workpapers the archive lacks. It reads them all.
+pub async fn lost_workpapers(archive: &Archive, state: &State) -> Result<usize> {
+    let store = &OfflineStore::new(archive, state)?;
+    let reads = stream::iter(workpapers(state)).map(|file| async move {
+        let Some(copy) = file.archive_copy() else { return Ok(1) };
+        anyhow::Ok(usize::from(!store.is_whole(file, copy).await?))
+    });
+    reads.buffer_unordered(FILES_AT_ONCE).try_fold(0, async |sum, lost| Ok(sum + lost)).await
+}
+
 /// The archive's copies that are not whole, of the files that some store has too.
 pub struct Damage(HashSet<(FileId, CopyName)>);
 
 impl Damage {
     pub async fn find(archive: &Archive, state: &State) -> Result<Self> {
-        let stored = certified(state).flat_map(|(_, files)| files).filter(|file| !file.copies.is_empty());
+        let stored = certified(state)
+            .flat_map(|(_, files)| files)
+            .chain(workpapers(state))
+            .filter(|file| !file.copies.is_empty());
         let files = Vec::from_iter(stored.filter_map(|file| Some((file, file.archive_copy()?))));
         let bytes: u64 = files.iter().map(|(file, _)| file.bytes).sum();
         if bytes > QUICKLY_READ_BYTES {
@@ -46,9 +59,20 @@ impl Damage {
     }
 
     pub fn blocks_only_on_disks(&self, state: &State) -> u64 {
-        let is_lacking = |file: &File| file.archive_copy().is_none_or(|copy| self.0.contains(&(file.id, copy.pack)));
-        count_blocks(state, |file| !file.copies.is_empty() && is_lacking(file))
+        count_blocks(state, |file| self.is_only_on_disks(file))
     }
+
+    pub fn workpapers_only_on_disks(&self, state: &State) -> usize {
+        workpapers(state).filter(|file| self.is_only_on_disks(file)).count()
+    }
+
+    fn is_only_on_disks(&self, file: &File) -> bool {
+        !file.copies.is_empty() && file.archive_copy().is_none_or(|copy| self.0.contains(&(file.id, copy.pack)))
+    }
+}
+
+fn workpapers(state: &State) -> impl Iterator<Item = &File> {
+    state.workpapers.files().filter_map(|id| state.files.get(id))
 }
 
 fn count_blocks(state: &State, is_lacking: impl Fn(&File) -> bool) -> u64 {

@@ -24,6 +24,10 @@ const LACKS_THE_LOG: &str = "the archive was being mended, and may lack parts of
     shuts those out. Start the old cluster, and wait until `status` says `archived through W`. If the disks are lost, give \
     --accept-missing-blocks";
 
+const LACKS_WORKPAPERS: &str = "the archive lacks files of the registers of breaks that the old cluster's disks have, and \
+    nothing can make those again. Start the old cluster, and run `ledgerproof check` until it is clean. \
+    If the disks are lost, give --accept-missing-blocks";
+
 const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
     upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
 
@@ -198,6 +202,7 @@ impl Restore {
         if let missing @ 1.. = missing_blocks::unlisted(&old.archive, state).await? {
             eprintln!("note: the archive lacks {missing} certified blocks, which are a gap until a source serves them");
         }
+        super::papers::note_lacking_papers(missing_blocks::lost_workpapers(&old.archive, state).await?);
         Ok(())
     }
 
@@ -217,6 +222,7 @@ impl Restore {
              Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. If the disks \
              are lost, give --accept-missing-blocks"
         );
+        ensure!(damage.workpapers_only_on_disks(state) == 0, LACKS_WORKPAPERS);
         ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         Ok(())
     }

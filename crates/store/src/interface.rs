@@ -18,7 +18,7 @@ pub enum StoreError {
     /// Try again later, under new names. What was written is unlisted, and is collected.
     #[error("too few stores took the write: {0}")]
     TooFewStores(String),
-    /// The files replace some that the archive has, and it did not take them. Try again later, under new names.
+    /// The files must be in the archive before their commit, and it did not take them. Try again later, under new names.
     #[error(transparent)]
     NotArchived(archive::Error),
     /// No copy could be reached and found whole.

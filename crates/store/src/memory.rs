@@ -47,6 +47,7 @@ impl Store for MemoryStore {
                 bytes: bytes.len() as u64,
                 copies: self.receipts(id),
                 archived: None,
+                is_original: false,
             };
             match *self.files.lock().entry(id).or_insert(bytes.clone()) == bytes {
                 true => Ok(file),

@@ -165,6 +165,7 @@ impl Local {
                 bytes,
                 copies: receipts.iter().map(replica).collect(),
                 archived: archived.get::<usize>(nth).copied(),
+                is_original: false,
             }
         };
         Ok(parcel.copies.iter().enumerate().map(file).collect())

@@ -44,7 +44,8 @@ impl Shown {
         // A warning says so if the wallets were added up, or the threshold is out of proportion.
         let scale = materiality.as_ref().filter(|it| !it.is_out_of_proportion()).and_then(Materiality::scale);
         let terms = String::from_iter(wallets.map(|it| it.words()).into_iter().chain(scale).map(|line| line + "\n"));
-        let (summary, is_table) = (warnings + &terms + &self.summary(&reply), format == Format::Table);
+        let (summary, is_table) =
+            (warnings + &terms + &self.summary(&reply) + &saved(&reply["saved"]), format == Format::Table);
         if format == Format::Json {
             format.print(&reply, &Rows::pick(&Value::Null, ""))?;
             return format.remark(&summary);
@@ -112,6 +113,18 @@ impl Shown {
         let hint = if self.all { "" } else { " --all lists the others." };
         format!("All differences. Only the material and the unpriced are breaks.{hint}\n{totals}")
     }
+}
+
+fn saved(run: &Value) -> String {
+    let [register, added, reopened, cleared] = ["register", "added", "reopened", "cleared"].map(|it| text(&run[it]));
+    let place = match run["period"].as_str() {
+        Some(period) => format!("for the package of {period}"),
+        None => "as a run of no closed period".into(),
+    };
+    let words = format!(
+        "\nSaved in the register {register}, {place}. Added: {added}. Reopened: {reopened}. Cleared: {cleared}."
+    );
+    if run.is_null() { String::new() } else { words }
 }
 
 /// On the screen, values have two places, and whole tokens stand under the plain names of their amounts.

@@ -224,7 +224,14 @@ impl Store for Node {
                 name: id,
             };
             let copies = nodes.iter().take(COPIES).map(receipt).collect();
-            let file = File { id, hash: self.world.hash_of(&bytes), bytes: bytes.len() as u64, copies, archived: None };
+            let file = File {
+                id,
+                hash: self.world.hash_of(&bytes),
+                bytes: bytes.len() as u64,
+                copies,
+                archived: None,
+                is_original: false,
+            };
             assert!(self.world.files.lock().insert(id, bytes).is_none(), "the name {id} is used twice");
             file
         };

@@ -40,6 +40,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         awaits_settled_tip: false,
         numberings: Default::default(),
         periods: Default::default(),
+        workpapers: None,
     }
 }
 
@@ -130,6 +131,7 @@ fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -
         bytes,
         copies: copies.into_iter().map(replica).collect(),
         archived: None,
+        is_original: false,
     });
     Files { by_id, bytes, last_unlisted, reader_floor, ..Files::default() }
 }

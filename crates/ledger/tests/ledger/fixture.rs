@@ -212,6 +212,7 @@ impl Fixture {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Locate(work) => work.files(),
+            Work::Workpapers(append) => append.files(),
             Work::Accounts(work) => work.runs.files(),
             Work::Emitters(table) => table.files.clone(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
@@ -225,6 +226,7 @@ impl Fixture {
             hash: B256::ZERO,
             bytes: 100,
             archived: archived(id),
+            is_original: false,
             copies: NODES.map(|on| self.receipt(on, id)).into(),
         };
         ids.into_iter().map(file).collect()

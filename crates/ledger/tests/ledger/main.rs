@@ -24,4 +24,5 @@ mod size;
 mod sums;
 mod tip;
 mod waiting;
+mod workpapers;
 mod zones;

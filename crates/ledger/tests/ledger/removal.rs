@@ -34,6 +34,7 @@ fn archive_a_piece(ledger: &mut Fixture) -> FileId {
         bytes: 1,
         copies: NODES.map(|on| ledger.receipt(on, id)).into(),
         archived: None,
+        is_original: false,
     };
     let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
     ledger.run(Command::Commit { epoch: archiver.epoch, files: vec![file], work }).unwrap();

@@ -31,6 +31,7 @@ fn begin(fixture: &mut Fixture, pieces: &[Piece]) -> (FileId, Command) {
         bytes: 1,
         copies: ["a", "b", "c"].map(|node| fixture.receipt(node, file)).into(),
         archived: None,
+        is_original: false,
     }];
     (file, Command::Commit { epoch, files, work: Work::Sums(file) })
 }

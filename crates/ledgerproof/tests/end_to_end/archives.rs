@@ -2,6 +2,7 @@
 //!
 //! The tests of a bucket need `minio` on `PATH`: `cargo test --test end_to_end -- --ignored in_a_bucket`.
 
+mod breaks;
 pub mod keeping;
 mod reading_back;
 mod restoring;

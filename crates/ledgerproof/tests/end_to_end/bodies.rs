@@ -35,6 +35,7 @@ const ROUTES: &[(&str, Takes)] = &[
     ("POST /v1/abis", Much(128, &[|| values("@"), || json!({"result": values("@")}).to_string()])),
     ("POST /v1/periods, POST /v1/console/period", Much(128, &[|| values(r#"{"name": "Q1", "at": @}"#)])),
     ("POST /v1/package", Much(128, &[|| names(r#"{"period": "Q1", "include": @}"#)])),
+    ("POST /v1/breaks/{id}/explanation", Much(128, &[|| names(r#"{"note": "", "events": @}"#)])),
     ("PUT /v1/users/{name}", Much(128, &[|| names(r#"{"role": "analyst", "funds": @}"#)])),
     ("PUT /v1/users/{name}/funds", Much(128, &[|| names(r#"{"funds": @}"#)])),
     ("PUT /v1/sign-in", Much(128, &[|| names(r#"{"issuer": "", "client_id": "", "groups": {}, "scopes": @}"#)])),
@@ -44,6 +45,8 @@ const ROUTES: &[(&str, Takes)] = &[
     ("GET /v1/unexplained, GET /v1/unexplained/summary, GET /v1/balances/native, GET /v1/balances/tokens", Nothing),
     ("GET /v1/certificate, GET /v1/proof/event, GET /v1/proof/link, GET /v1/proof/dispute", Nothing),
     ("GET /v1/periods, GET /v1/restatements, GET /v1/funds, DELETE /v1/funds, GET /v1/abis", Nothing),
+    ("GET /v1/registers, GET /v1/breaks, GET /v1/breaks/{id}, GET /v1/breaks/{id}/files/{name}", Nothing),
+    ("POST /v1/breaks/{id}/approval, POST /v1/registers/losses", Nothing),
     ("GET /v1/console/chain, GET /v1/console/tables, GET /v1/console/balances", Nothing),
     ("GET /v1/console/movements.csv, GET /v1/console/wallets.csv", Nothing),
     ("GET /v1/me, GET /v1/users, DELETE /v1/users/{name}, GET /v1/keys, POST /v1/keys, GET /v1/changes/{id}", Nothing),
@@ -119,7 +122,7 @@ fn filled_in(call: &str) -> String {
         _ if call.contains("/reconcile") || call.contains("/certificate") => "?unit=base",
         _ => "",
     };
-    call.replace("{name}", "ann") + query
+    call.replace("{name}", "ann").replace("{id}", "B-1") + query
 }
 
 async fn send(world: &World, call: &str, token: &str, body: String) -> Result<(u16, String)> {

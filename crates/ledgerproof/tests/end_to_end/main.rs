@@ -6,6 +6,7 @@ mod backups;
 mod benchmarks;
 mod bodies;
 mod books;
+mod breaks;
 mod decoding;
 mod demo;
 mod disks;

@@ -135,7 +135,7 @@ impl Session {
     }
 
     pub fn add_table(&self, Extra { name, rows, guessed, .. }: Extra) -> Result<(), QueryError> {
-        if self.tables.table_exist(&name) {
+        if self.tables.holder_of(&name).is_some() {
             return invalid!("there is a table named {name} already");
         }
         self.tables.guessed.lock().extend(guessed);

@@ -32,7 +32,7 @@ pub(super) struct Planned {
     pub is_look_up: bool,
     /// Whether it is a look-up that any thread's stack has room for.
     pub is_shallow: bool,
-    /// Whether it reads the clock or the open gaps.
+    /// Whether it reads the clock, the open gaps or the breaks.
     pub reads_present: bool,
     /// Whether later blocks cannot change what it reads of the chain.
     pub is_final: bool,
@@ -173,7 +173,7 @@ impl Session {
         let reads_clock = sql::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
         sql::guessed_text::check(&plan, &self.tables.guessed.lock())?;
-        let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;
+        let reads_present = reads_clock || crate::tables::registries::reads_present(&plan)?;
         let plan = exactness::make_exact(plan)?;
         let plan = zones::localize(plan, &self.zone)?.data;
         let (plan, is_explained) = match self.coerce(plan)? {

@@ -1,5 +1,6 @@
 //! The tables that one user sees at one bound.
 
+pub(crate) mod breaks;
 pub(crate) mod chain;
 pub(crate) mod count;
 pub(crate) mod encoded;
@@ -35,6 +36,11 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub fn get(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
+        self.holder_of(name).or_else(|| (name == breaks::NAME).then(|| breaks::table(&self.snapshot, &self.user))?)
+    }
+
+    /// The table that keeps its name from any other. `breaks` gives way to an event's or a user's own, as those came first.
+    pub fn holder_of(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
         let chain = || {
             Some(Kind::Chain.table(ChainTable::new(self.snapshot.clone(), self.snapshot.decoder.table(name)?.clone())))
         };
@@ -53,7 +59,9 @@ impl fmt::Debug for Tables {
 impl SchemaProvider for Tables {
     fn table_names(&self) -> Vec<String> {
         let chain = self.snapshot.decoder.tables().iter().map(|table| table.name.clone());
-        chain.chain(registries::NAMES.map(String::from)).chain(self.extra.lock().keys().cloned()).collect()
+        let has_breaks = self.snapshot.breaks.is_some() && self.holder_of(breaks::NAME).is_none();
+        let registries = registries::NAMES.into_iter().chain(has_breaks.then_some(breaks::NAME));
+        chain.chain(registries.map(String::from)).chain(self.extra.lock().keys().cloned()).collect()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {

@@ -46,6 +46,10 @@ where
     kind.table(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
 }
 
+pub(super) fn lazy_by_filters(fields: &[(&str, DataType)], columns: Box<Maker>) -> Arc<dyn TableProvider> {
+    Kind::Registry.table(Lazy { schema: schema(fields), columns })
+}
+
 pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
     let fields = fields.iter().map(|(name, data_type)| Field::new(*name, data_type.clone(), true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
@@ -113,13 +117,14 @@ pub(super) fn integers(values: impl Iterator<Item = Option<Height>>) -> ArrayRef
     Arc::new(values.map(|value| Some(i64::try_from(value?).unwrap_or(i64::MAX))).collect::<Int64Array>())
 }
 
-/// Whether the plan reads `gaps`, whose rows are those of the moment, whatever the bound.
-pub(crate) fn reads_gaps(plan: &LogicalPlan) -> Result<bool> {
+/// Whether the plan reads `gaps` or `breaks`, whose rows are those of the moment, whatever the bound.
+pub(crate) fn reads_present(plan: &LogicalPlan) -> Result<bool> {
     let mut reads = false;
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             // A recursive query may have that name too.
-            reads |= scan.table_name.table() == "gaps" && Kind::of(scan) == Some(Kind::Registry);
+            reads |= ["gaps", super::breaks::NAME].contains(&scan.table_name.table())
+                && Kind::of(scan) == Some(Kind::Registry);
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -150,7 +155,7 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
     };
     let (snapshot, user) = (snapshot.clone(), user.clone());
     let columns = move |filters: &[Expr]| std::future::ready(columns(&snapshot, &user, filters)).boxed();
-    Some(Kind::Registry.table(Lazy { schema: schema(fields), columns: Box::new(columns) }))
+    Some(lazy_by_filters(fields, Box::new(columns)))
 }
 
 fn funds(snapshot: &Snapshot, user: &User, filters: &[Expr]) -> Columns {

@@ -4,6 +4,7 @@
 //! among enough amounts some always add up, and that would hide errors.
 
 use super::account::{Account, MOST_PARTS, State};
+use super::splits::Splits;
 use super::{DAY_MS, Netting, When, pairing};
 use crate::Version;
 use corvid::Millis;
@@ -11,9 +12,6 @@ use foldhash::HashMap;
 use num_bigint::BigInt;
 use std::collections::BTreeSet;
 use std::ops::Range;
-
-/// The most movements of nearly a sum's amount that are looked at for it.
-const MOST_TRIED: usize = 32;
 
 /// What one row may stand for.
 #[derive(Clone, Copy, PartialEq)]
@@ -185,37 +183,22 @@ impl Plan {
         found.into_iter().for_each(|(row, legs)| self.add(&[row], legs));
     }
 
-    /// Matches units with rows of one date and sign that follow one another among those that are free.
+    /// Matches units with several free rows of one date and sign.
     fn match_split(&mut self, account: &Account, unit: Unit, is_across: bool) {
         let units = self.units(account, unit);
-        let mut free: BTreeSet<(bool, BigInt, Millis, &[usize])> = units
-            .iter()
-            .map(|legs| (account.is_inside(legs[0]), account.sum_moved(legs), account.legs[legs[0]].time, legs))
-            .collect();
-        let mut take = |rows: &[usize]| {
-            let (side, booked) = (account.is_booked_inside[rows[0]] != is_across, account.sum_booked(rows));
-            let (lost, times) = (account.rounding.most_lost(rows.len()), account.rows[rows[0]].when);
-            let times = times.widened(account.terms.window_ms());
-            let near =
-                (side, &booked - &lost, *times.start(), &[][..])..=(side, booked + lost, *times.end(), &[usize::MAX]);
-            let fits = |it: &&(_, _, Millis, &[usize])| times.contains(&it.2) && account.agree(rows, it.3);
-            let found = free.range(near).take(MOST_TRIED).find(fits)?.clone();
-            free.take(&found).map(|it| it.3)
+        let mut splits = Splits::new(account, units.iter(), is_across);
+        let is_by_line = account.context.version < Version::V3;
+        let group = |&row: &usize| {
+            let is_paid = !is_by_line && *account.booked(row) < BigInt::ZERO;
+            (account.rows[row].date, account.is_booked_inside[row], is_paid)
         };
-        let (mut rows, day) =
-            (self.rows.clone(), |&row: &usize| (account.rows[row].date, account.is_booked_inside[row]));
-        rows.sort_by_key(day);
-        for all in rows.chunk_by(|a, b| day(a) == day(b)) {
-            let mut rest = all;
-            while rest.len() > 1 {
-                // Rows of both signs could cancel, and an invented receipt and payment would pass for parts.
-                let has_sign = |&&row: &&usize| account.booked(row).sign() == account.booked(rest[0]).sign();
-                let is_whole = rest.len() == all.len() && all.len() > MOST_PARTS && all.iter().all(|it| has_sign(&it));
-                let most = rest.iter().take(MOST_PARTS).take_while(has_sign).count();
-                let mut lengths = is_whole.then_some(all.len()).into_iter().chain(2..=most);
-                let found = lengths.find_map(|length| Some((length, take(&rest[..length])?)));
-                found.inspect(|&(length, legs)| self.add(&rest[..length], legs));
-                rest = &rest[found.map_or(1, |it| it.0)..];
+        let mut rows = self.rows.clone();
+        rows.sort_by_key(group);
+        for all in rows.chunk_by(|a, b| group(a) == group(b)).filter(|all| all.len() > 1) {
+            let mut add = |rows: &[usize], legs: &[usize]| self.add(rows, legs);
+            let left = if is_by_line || all.len() > MOST_PARTS { splits.match_runs(all, &mut add) } else { all.into() };
+            if !is_by_line && (2..=MOST_PARTS).contains(&left.len()) {
+                splits.match_any(left, &mut add);
             }
         }
     }

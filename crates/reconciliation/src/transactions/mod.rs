@@ -13,6 +13,7 @@ mod netting;
 mod pairing;
 mod report;
 mod rivals;
+mod splits;
 
 pub(crate) use answer::is_zero;
 pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled, is_impossible};

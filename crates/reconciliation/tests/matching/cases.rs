@@ -289,3 +289,15 @@ fn matching_that_is_no_longer_wanted_stops_before_it_has_a_break() {
     wanted.set(Some(guard));
     assert_eq!(work(), None);
 }
+
+#[test]
+fn the_parts_of_a_transfer_need_not_stand_together() {
+    let rows = |amounts: &[i64]| Vec::from_iter(amounts.iter().map(|&amount| booked(20, 0, amount)));
+    expect(&rows(&[60, 7, 40]), &[moved(20, 1, 100)], "NotOnChain [2] 7");
+    expect(&rows(&[60, -7, 40]), &[moved(20, 1, 100)], "NotOnChain [2] -7");
+    // If 10 and 40 took the 50, nothing would make the 72.
+    expect(&rows(&[10, 17, 40, 33, 22]), &[moved(20, 1, 50), moved(20, 2, 72)], "");
+    expect(&rows(&[10, 17, 40, 33, 62]), &[moved(20, 1, 50), moved(20, 2, 112)], "");
+    let second = Valuation { version: Version::V2, ..Valuation::default() };
+    assert!(reconcile_valued(TERMS, &second, &rows(&[60, 7, 40]), &[moved(20, 1, 100)]).rows.len() > 1);
+}

@@ -75,3 +75,34 @@ fn the_bridge_adds_up_whatever_the_books_and_the_order_of_the_movements() {
         assert_eq!(reconcile_under(TERMS, policy, &entries, &legs), result, "seed {seed}");
     }
 }
+
+#[test]
+fn the_order_of_the_rows_changes_no_break() {
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let draw = |random: &mut StdRng| {
+            let amount = *[-60, -40, -20, 10, 20, 30, 40, 60, 100].choose(random).unwrap();
+            (random.random_range(98..102), amount)
+        };
+        let legs =
+            Vec::from_iter((1..6).map(|tx| (draw(random), tx)).map(|((day, amount), tx)| moved(day, tx, amount)));
+        let mut rows = Vec::from_iter((0..8).map(|_| {
+            let (day, amount) = draw(random);
+            booked(day, if random.random_ratio(1, 4) { random.random_range(1..3) } else { 0 }, amount)
+        }));
+        let breaks = |rows: &[Entry]| {
+            let words = |it: &Break| {
+                let (block, hashes) =
+                    (it.place.as_ref().map(|it| it.block), it.candidates.as_ref().map(|it| &it.tx_hashes));
+                let date = it.date.as_ref().filter(|_| block.is_none() && it.tx_hash.is_none());
+                format!("{:?} {} {block:?} {:?} {date:?} {hashes:?}", it.kind, it.difference, it.tx_hash)
+            };
+            let mut all = Vec::from_iter(reconcile(rows, &legs).rows.iter().map(words));
+            all.sort();
+            all
+        };
+        let first = breaks(&rows);
+        rows.shuffle(random);
+        assert_eq!(breaks(&rows), first, "seed {seed}");
+    }
+}

@@ -48,7 +48,7 @@ export const session = {
 
 const authorization = () => ({ authorization: `Bearer ${encodeURI(session.token() ?? "")}` });
 
-/** @typedef {{ params?: Params, body?: BodyInit, signal?: AbortSignal, method?: string, revision?: string }} Options */
+/** @typedef {{ params?: Params, body?: BodyInit, signal?: AbortSignal, method?: string, revision?: string, changeId?: string }} Options */
 
 /** @type {(path: string, options: Options) => Promise<Blob>} */
 export const getFile = (path, options) => call(path, options, (response) => response.blob());
@@ -96,10 +96,14 @@ async function watch(waiting) {
 }
 
 /** @type {<Reply>(path: string, options: Options, read: (response: Response) => Promise<Reply>) => Promise<Reply>} */
-async function call(path, { params = {}, body, signal: wanted, method, revision }, read) {
+async function call(path, { params = {}, body, signal: wanted, method, revision, changeId }, read) {
   const waiting = new AbortController();
   const signal = AbortSignal.any([waiting.signal, wanted ?? waiting.signal]);
-  const headers = { ...authorization(), ...(revision && { "ledger-revision": revision }) };
+  const headers = {
+    ...authorization(),
+    ...(revision && { "ledger-revision": revision }),
+    ...(changeId && { "change-id": changeId }),
+  };
   const request = { method: method ?? (body === undefined ? "GET" : "POST"), headers, body, signal };
   watch(waiting);
   try {

@@ -2,8 +2,10 @@
 
 import { ApiError, get, getWithHeaders, session } from "./api.js";
 import { boundFields, markWhileEdited } from "./bound.js";
+import { registerLink } from "./breaks.js";
+import { repeatable } from "./changes.js";
 import { button, field, form, h, submitButton } from "./dom.js";
-import { moment, plural, visible } from "./format.js";
+import { count, moment, plural, visible } from "./format.js";
 import { policyControls, scale } from "./materiality.js";
 import { filePicker } from "./picker.js";
 import { current, markAsked } from "./route.js";
@@ -37,6 +39,8 @@ function fileControls() {
     order: choice(DATE_ORDERS),
     netting: choice(NETTINGS),
     policy: policyControls(),
+    register: h("input", { type: "text", placeholder: "None" }),
+    once: repeatable(),
   };
 }
 
@@ -94,11 +98,26 @@ function offer(error, field) {
 
 const namesOf = (/** @type {File[]} */ files) => files.map((file) => file.name).join("|");
 
+/** @type {(file: File) => Promise<number>} It tells a corrected file from a repeat. The node refuses an ID whose files differ. */
+const checksum = async (file) =>
+  new Uint8Array(await file.arrayBuffer()).reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0);
+
 /** @type {(files: Record<string, File>) => File | FormData} */
 function bodyOf(files) {
   const body = new FormData();
   for (const [name, file] of Object.entries(files)) body.append(name, file);
   return Object.keys(files).length > 1 ? body : files.books;
+}
+
+/**
+ * Saves the run too, if a register is named.
+ * @type {(call: string, own: ReturnType<typeof fileControls>, files: Record<string, File>, request: import("./api.js").Options) => Promise<[any, Headers]>}
+ */
+async function send(call, { register, once }, files, request) {
+  const params = { ...request.params, save: register.value.trim() };
+  if (!params.save) return getWithHeaders(call, request);
+  const content = JSON.stringify([params, await Promise.all(Object.values(files).map(checksum))]);
+  return once(content, (changeId) => getWithHeaders(call, { ...request, params, changeId }));
 }
 
 /** @type {(kind: Comparison<any>, fund: string | undefined, page: AbortSignal) => HTMLElement} */
@@ -139,7 +158,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     const files = { books: await picker.read(), ...(await policy.read()) };
     const [body, sent] = [bodyOf(files), { ...params, provisional, file_names: namesOf(Object.values(files)) }];
     try {
-      const [answer, headers] = await getWithHeaders(call, { params: sent, body, signal });
+      const [answer, headers] = await send(call, own, files, { params: sent, body, signal });
       return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);
     } catch (error) {
       if (error instanceof ApiError && error.code === "invalid") return failure(error, offer(error, skipped));
@@ -162,6 +181,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     h("label", { class: "check" }, exact, "The digits are exact"),
     h("label", { class: "check" }, own.summed, "Add up the wallets"),
     policy.element,
+    field("Save in the register", own.register),
     submitButton("Reconcile"),
   );
   const isFile = (/** @type {unknown} */ target) => target instanceof HTMLInputElement && target.type === "file";
@@ -172,7 +192,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
 
 /** @type {(compared: Compared<Reconciled<unknown>>, counts: string) => Child[]} The verdict, and all that was not compared. */
 export function remarks({ answer, headers, files: { books } }, counts) {
-  const { agrees, breaks, funds, certified, materiality, named_wallets: named } = answer;
+  const { agrees, breaks, funds, certified, materiality, saved, named_wallets: named } = answer;
   const apart = named && !named.summed ? ` Compared wallet by wallet: ${plural(named.funds.length, "fund")}.` : "";
   const small = materiality?.totals.reduce((sum, total) => sum + total.count, -breaks.length);
   const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts}${apart}${scale(materiality)} Amounts are shown in whole tokens.`;
@@ -186,6 +206,13 @@ export function remarks({ answer, headers, files: { books } }, counts) {
     agrees
       ? notice(certified ? "good" : "warning", agreement + but, extent, omitted(answer.not_in_books))
       : notice("bad", disagreement, extent, omitted(answer.not_in_books)),
+    saved &&
+      notice(
+        "good",
+        "The run is saved",
+        `Added: ${count(saved.added)}. Reopened: ${count(saved.reopened)}. Cleared: ${count(saved.cleared)}.`,
+        h("p", {}, "Explain its breaks in ", registerLink(saved.register), "."),
+      ),
     lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),
     skipped.has("count") &&
       notice("warning", others, `The most like this one: ${visible(skipped.getAll("fund").join(", "))}.`),

@@ -3,6 +3,7 @@
 import { accessPage } from "./access.js";
 import { accountPage } from "./account.js";
 import { get, session } from "./api.js";
+import { breakPage, registerPage, registersPage } from "./breaks.js";
 import { clusterPage } from "./cluster.js";
 import { button, fill, h } from "./dom.js";
 import { findForm } from "./find.js";
@@ -34,6 +35,9 @@ const PAGES = [
   { path: "unexplained", title: "Unexplained events", draw: unexplainedPage, under: "funds" },
   { path: "warnings", title: "Warnings", draw: warningsPage, under: "funds" },
   { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
+  { path: "breaks", title: "Breaks", draw: registersPage },
+  { path: "register", title: "Register", draw: registerPage, under: "breaks" },
+  { path: "break", title: "Break", draw: breakPage, under: "breaks" },
   { path: "periods", title: "Periods", draw: periodsPage },
   { path: "period", title: "Period", draw: periodPage, under: "periods" },
   { path: "sql", title: "SQL", draw: sqlPage },

@@ -46,14 +46,14 @@ const restatementColumns = (stamp) => [
 function packaging(period, page) {
   const kind = h("select", {}, new Option("Holdings", "holdings"), new Option("Statements", "statement"));
   const funds = h("textarea", { rows: 2, placeholder: "All that you may see" });
-  const [preparer, included] = [h("input"), h("input", { type: "file", multiple: true, accept: ".json" })];
+  const included = h("input", { type: "file", multiple: true, accept: ".json" });
   const outcome = h("div", { class: "outcome" });
 
   async function download(/** @type {AbortSignal} */ signal) {
     const names = funds.value.split("\n").flatMap((line) => line.trim() || []);
     const include = await Promise.all([...(included.files ?? [])].map((file) => file.text()));
     const order = { period, kind: kind.value, funds: names.length ? names : null, include };
-    const body = JSON.stringify({ ...order, preparer: preparer.value.trim() || null });
+    const body = JSON.stringify(order);
     const [file, folder] = [await getFile("package", { body, signal }), fileName(`${period}-${order.kind}`)];
     /** @type {{ chain_key: string, cluster_keys: string[] }} */
     const keys = await get("keys", { signal });
@@ -66,7 +66,6 @@ function packaging(period, page) {
   const fields = [
     field("Funds, one on each line", funds),
     field("Certificates of", kind),
-    field("Prepared by", preparer),
     field("More certificates to include", included),
     submitButton("Download package"),
   ];

@@ -15,6 +15,7 @@ const POLL_TIMEOUT_MS = 8000;
 const HEADLINES = {
   broken: "The reply did not arrive whole",
   changed: "The file has changed",
+  conflict: "The break is not as it was shown",
   forbidden: "You do not have access to this",
   gap: "A gap is in the way",
   invalid: "The request was refused",

@@ -55,6 +55,7 @@ pub struct Admission {
     wallets: Turns,
     reports: Turns,
     state: Turns,
+    breaks: Turns,
     bodies: Turns,
     admins_bodies: Turns,
     requests: Budget,
@@ -89,6 +90,7 @@ impl Admission {
             wallets: brief("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
+            breaks: turns("questions about breaks"),
             bodies: reading("files and long statements"),
             admins_bodies: reading("imports"),
             requests: Budget::new("open requests", connections * 2 / 3),
@@ -116,6 +118,10 @@ impl Admission {
             "/v1/package" | "/v1/restatements" | "/v1/unexplained/summary" => Kind::Question(&self.reports),
             "/v1/reconcile/transactions" | "/v1/certificate/transactions" => Kind::Question(&self.reports),
             "/v1/balances/native" | "/v1/balances/tokens" => Kind::Question(&self.state),
+            path if path.starts_with("/v1/breaks") || path == "/v1/registers" => match path.split('/').nth(4) {
+                Some("explanation" | "approval") => Kind::Other,
+                _ => Kind::Question(&self.breaks),
+            },
             _ => Kind::Other,
         }
     }

@@ -66,7 +66,7 @@ impl Sender for Change {
     }
 }
 
-fn parse_id(text: &str) -> Result<ChangeId> {
+pub fn parse_id(text: &str) -> Result<ChangeId> {
     let id = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
     id.map(ChangeId).ok_or_else(|| ApiError::invalid("the ID of a change is 32 random hex digits"))
 }

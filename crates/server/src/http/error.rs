@@ -121,7 +121,7 @@ impl utoipa::IntoResponses for ApiError {
     fn responses() -> BTreeMap<String, RefOr<utoipa::openapi::Response>> {
         let content = Content::new(Some(<ErrorBody as utoipa::PartialSchema>::schema()));
         let description = "400 invalid, 401 unauthorized, 403 forbidden, 404 not_found or unknown_fund, \
-            409 past_watermark, gap or exists, 413 or 422 limit, 428 revision_required, 503 unavailable or not_ready";
+            409 past_watermark, gap, exists or conflict, 413 or 422 limit, 428 revision_required, 503 unavailable or not_ready";
         let response = ResponseBuilder::new().description(description).content("application/json", content).build();
         [("default".to_owned(), response.into())].into()
     }
@@ -177,6 +177,21 @@ impl From<Halt> for ApiError {
 impl From<HoldingsError> for ApiError {
     fn from(error: HoldingsError) -> Self {
         crate::sql_holdings::classify(error).into()
+    }
+}
+
+impl From<workpapers::Error> for ApiError {
+    fn from(error: workpapers::Error) -> Self {
+        use workpapers::Error;
+        match error {
+            Error::Invalid(_) => Self::invalid(error),
+            Error::NotFound(_) => Self::not_found(error),
+            Error::Forbidden(_) => Self::forbidden(error),
+            Error::Conflict(_) => Self::new(StatusCode::CONFLICT, "conflict", error),
+            Error::Limit(_) => Self::limit(error),
+            Error::Unavailable(_) | Error::Store(_) => Self::unavailable(error),
+            Error::Ledger(error) => error.into(),
+        }
     }
 }
 

@@ -4,6 +4,9 @@ mod issuer;
 mod package;
 mod packing;
 mod report;
+mod schedule;
+
+pub use issuer::Issuer;
 
 use super::App;
 use super::admitting::Pass;
@@ -24,7 +27,7 @@ use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height};
 use evidence::{Dispute, Draft, Event, Head};
 use holdings::long_work;
-use issuer::{Content, CutOffs, Earlier, Form, Format, Issuer};
+use issuer::{Content, CutOffs, Earlier, Form, Format};
 use ledger::{Conflict, Pin};
 use query::{Ask, At, Bound, Edge};
 use serde::Deserialize;
@@ -32,6 +35,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
+use workpapers::EventId;
 
 /// What a certificate's row takes as an answer, as a report, and in the file that is written and checked.
 const ROW_BYTES: usize = 1 << 10;
@@ -39,7 +43,7 @@ const ROW_BYTES: usize = 1 << 10;
 /// Each comes with up to 64 headers.
 const MAX_LINKED_BLOCKS: usize = 256;
 
-pub fn routes() -> OpenApiRouter<Arc<Node>> {
+pub fn routes(issuer: Arc<Issuer>) -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(certify, certify_books))
         .routes(routes!(package::package))
@@ -47,7 +51,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(prove_event))
         .routes(routes!(prove_link))
         .routes(routes!(prove_dispute))
-        .layer(Extension(Arc::new(Issuer::default())))
+        .layer(Extension(issuer))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -274,11 +278,17 @@ async fn prove_event(
     caller: Caller,
     Params(EventOrder { block, tx_index, event_index, log_size, format }): Params<EventOrder>,
 ) -> Result<Response> {
-    let bound = certified(&node, &caller, Some(block)).await?;
+    let (bound, event) = find_event(&node, &issuer, &caller, EventId { block, tx_index, event_index }).await?;
+    issuer.issue(&node, &bound, Content::Event(event), Form { log_size, format, ..Form::default() }).await
+}
+
+/// A certified event, and the bound at its block.
+pub async fn find_event(node: &Node, issuer: &Issuer, caller: &Caller, id: EventId) -> Result<(Bound, Event)> {
+    let EventId { block, tx_index, event_index } = id;
+    let bound = certified(node, caller, Some(block)).await?;
     let stored = issuer.block(&*node.store, &bound).await?;
     let absent = || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
-    let event = Event::of(&stored, tx_index, event_index).ok_or_else(absent)?;
-    issuer.issue(&node, &bound, Content::Event(event), Form { log_size, format, ..Form::default() }).await
+    Ok((bound, Event::of(&stored, tx_index, event_index).ok_or_else(absent)?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -71,12 +71,17 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
+    genesis.workpapers = Some(view.workpapers.for_backup()).filter(|head| !head.parts.is_empty());
     let mut backup = Backup::new(genesis);
     backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
     (backup.losses, backup.archive_flaws) = (losses.map_err(ApiError::unavailable)?, flaws);
     let archive = NamedArchive::new(&node.archive, &node.keys, &view);
     backup.archive = Some(archive.map_err(ApiError::unavailable)?);
-    Ok(send(futures::stream::iter([block_in_place(|| backup.text().0)])))
+    let papers = futures::stream::iter(Vec::from_iter(view.workpapers.papers.keys().copied())).then(move |paper| {
+        let (node, view) = (node.clone(), view.clone());
+        async move { (paper, node.workpapers.file(&view, paper).await.ok()) }
+    });
+    Ok(send(block_in_place(|| backup.stream(papers.boxed()))))
 }
 
 /// It cannot fail midway: a piece that cannot be read becomes one of the losses.

@@ -106,6 +106,11 @@ impl Entry {
     /// Must succeed before a change is tried. The note is unfinished until the log has the outcome, in case the node stops.
     pub async fn note(&self, node: &Node, user: &str, change: String) -> Result<()> {
         self.rename(change.clone());
+        self.note_beside(node, user, change).await
+    }
+
+    /// The same for a change that a question makes. The question's own entry keeps its name.
+    pub async fn note_beside(&self, node: &Node, user: &str, change: String) -> Result<()> {
         let mut note = node.query_log.request(user, change);
         note.begin(None).await.map_err(ApiError::unavailable)?;
         self.0.lock().note = Some(note);

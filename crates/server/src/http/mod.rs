@@ -7,6 +7,7 @@ mod answers;
 mod balances;
 mod body;
 mod books;
+mod breaks;
 mod change;
 mod connections;
 mod console;
@@ -107,14 +108,16 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
     let mut routes = OpenApiRouter::with_openapi(openapi::outline());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
+        let issuer = Arc::<evidence::Issuer>::default();
         let analysts = [
             sessions::routes(),
             status::routes(),
             wait::routes(),
             answers::routes(),
             balances::routes(),
-            evidence::routes(),
+            evidence::routes(issuer.clone()),
             periods::routes(),
+            breaks::routes(issuer),
             console::routes(),
         ];
         let admins = [registries::routes(), admin::routes(), sign_in::routes(), log::routes()];

@@ -1,12 +1,14 @@
 //! Reconciliations of balances and of transactions. Their certificates start from the same two comparisons.
 
 pub mod policy;
+mod saving;
 pub mod transactions;
 
 use super::App;
 use super::admitting::Pass;
 use super::answers::with_warnings;
 use super::books::BooksUpload;
+use super::breaks::Addition;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, Unread, compare, dated, with_lists};
 use super::question::Question;
@@ -17,12 +19,14 @@ use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use corvid::{Height, Span};
+use futures::future::OptionFuture;
 use holdings::{Books, Reconciliation, SharedWallet, Warnings};
 use ledger::warning::{self, Warning};
 use policy::{Asked, PolicyParams, check_threshold};
 use query::Bound;
 use reconciliation::transactions::{Bridge, Counts, Reconciled};
 use reconciliation::{Assessment, Materiality, NamedWallets, Verdict, by_value};
+use saving::{Matching, SaveParams, Saved, Scope, saving};
 use serde::Serialize;
 use std::sync::Arc;
 use tokio::task::block_in_place;
@@ -76,6 +80,8 @@ struct Reply<Row, Own> {
     #[serde(flatten)]
     warnings: Warnings,
     shared_wallets: Vec<SharedWallet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    saved: Option<Saved>,
 }
 
 impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row, Own> {
@@ -119,37 +125,41 @@ fn shared_wallets(
 }
 
 /// Compares a books file with the chain: every fund in it, or only `fund`.
-#[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams, PolicyParams),
+#[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams, PolicyParams, SaveParams),
     request_body(content((String = "text/csv"), (Object = "multipart/form-data")),
         description = "Books, as CSV or .xlsx. Or a form with the files `books`, and `prices` or `exclude` or both."),
     responses(
         (status = OK, body = Object, description = "The bound, `agrees`, `warnings`, `funds`, `matched`, `not_in_books`, `shared_wallets`, \
             `undecoded`, `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of \
             each, and its `wallet` if it is of one. If the books name wallets, also `named_wallets`. Unless it is exact, also \
-            `set_aside` and `materiality`."),
+            `set_aside` and `materiality`. With `save`, also `saved`."),
         ApiError,
     ),
 )]
 async fn reconcile(
     State(node): App,
     Extension(pass): Extension<Pass>,
-    asked: Asked<Question>,
+    mut asked: Asked<Question>,
+    addition: Addition,
     upload: BooksUpload,
 ) -> Result<Response> {
-    let memory = pass.memory();
+    let (memory, saving) = (pass.memory(), saving(&node, &mut asked, addition, &upload).await?);
     let Compared { bound, books, named_wallets, unread, result, .. } =
         Compared::new(&node, &asked, &upload, &memory).await?;
     let shared_wallets =
         shared_wallets((&upload.caller, &memory), (bound.block, &bound), |it| books.funds.contains_key(it))?;
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
-    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets };
+    let compared = books.funds.keys().filter(|_| saving.is_some()).cloned().collect();
     block_in_place(|| drop(books));
+    let scope = Scope { bound: &bound, matched: None, funds: compared, materiality: materiality.as_ref() };
+    let saved = OptionFuture::from(saving.map(|it| it.save(&node, &memory, scope, &breaks))).await.transpose()?;
+    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
     Ok(unread.noted_on(reply.send(&bound, Vec::new(), |row| &row.assessment).await))
 }
 
 /// Matches booked transactions with the movements from `after` through `at`: of every fund in the file, or only `fund`.
-#[utoipa::path(post, path = "/v1/reconcile/transactions", params(Question, FileParams, PolicyParams, MatchParams),
+#[utoipa::path(post, path = "/v1/reconcile/transactions", params(Question, FileParams, PolicyParams, MatchParams, SaveParams),
     request_body(content((String = "text/csv"), (Object = "multipart/form-data")),
         description = "Transactions, as CSV or .xlsx. Or a form with those as `books`, and `prices` or `exclude` or both."),
     responses(
@@ -162,7 +172,8 @@ async fn reconcile(
 async fn reconcile_transactions(
     State(node): App,
     Extension(pass): Extension<Pass>,
-    asked: Asked<Question>,
+    mut asked: Asked<Question>,
+    addition: Addition,
     upload: BooksUpload,
 ) -> Result<Response> {
     #[derive(Serialize)]
@@ -176,8 +187,8 @@ async fn reconcile_transactions(
         bridges: Vec<Bridge>,
         marked_tokens: std::collections::BTreeMap<corvid::Address, holdings::Marks>,
     }
-    let memory = pass.memory();
-    let Matched { caller, bound, question, answer, zone, materiality, not_in_books, unread, .. } =
+    let (memory, saving) = (pass.memory(), saving(&node, &mut asked, addition, &upload).await?);
+    let Matched { caller, bound, cut_offs, question, answer, zone, materiality, not_in_books, unread, .. } =
         Matched::new(&node, &asked, upload, &memory).await?;
     let (entries, from_block, window_days) = (&question.entries, question.terms.from_block, question.terms.window_days);
     let blocks = (from_block.saturating_sub(1), &bound);
@@ -193,8 +204,12 @@ async fn reconcile_transactions(
         marked_tokens: answer.marked,
     };
     let (funds, named_wallets) = (entries.len(), question.named_wallets.clone());
-    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets };
+    let compared = entries.keys().filter(|_| saving.is_some()).cloned().collect();
+    let matched = Some(Matching { question: &question, cut_offs, until_block: own.until_block });
+    let scope = Scope { bound: &bound, matched, funds: compared, materiality: materiality.as_ref() };
+    let saved = OptionFuture::from(saving.map(|it| it.save(&node, &memory, scope, &breaks))).await.transpose()?;
     block_in_place(|| drop(question));
+    let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
     let doubts = vec![Warning::MatchedWithoutHash(counts.without_hash), Warning::MatchedAsNetAmount(counts.netted)];
     Ok(unread.noted_on(reply.send(&bound, doubts, |row| &row.assessment).await))
 }

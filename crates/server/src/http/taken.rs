@@ -28,9 +28,9 @@ pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
             "until",
         ],
         "/v1/reconcile/transactions" => &["wallet", "token", "token_id", "cursor", "limit"],
-        "/v1/certificate/transactions" => &["wallet", "kind"],
+        "/v1/certificate/transactions" => &["wallet", "kind", "save"],
         "/v1/certificate" if method == Method::POST => {
-            &["wallet", "kind", "after", "window", "zone", "date_order", "netting", "until"]
+            &["wallet", "kind", "after", "window", "zone", "date_order", "netting", "until", "save"]
         }
         "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits", "file_names"],
         "/v1/console/balances" | "/v1/console/movements.csv" => &["cursor", "limit"],

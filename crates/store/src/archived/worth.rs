@@ -123,7 +123,7 @@ mod tests {
         let (view, id) = (ledger.view(), FileId { epoch: Default::default(), seq: 0 });
         let class = |holders: &[&str]| {
             let copies = holders.iter().map(|&node| FileCopy { node: node.into(), incarnation, name: id }).collect();
-            let file = File { id, hash: Default::default(), bytes: 1, copies, archived: None };
+            let file = File { id, hash: Default::default(), bytes: 1, copies, archived: None, is_original: false };
             Kinds::of(&view).worth(&"a1".into(), &file, 0).class
         };
         assert_eq!([class(&["a1"]), class(&["c1"])], [Class::Index; 2]);

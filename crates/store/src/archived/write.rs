@@ -41,7 +41,11 @@ impl Local {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
         };
         // One is safe beside a bucket. A second also answers while it and a store are both down, unless it is soon evicted.
-        let most = if is_crowded && is_backfill { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER };
+        let most = match task {
+            Some(Task::Workpapers) => COPIES,
+            _ if is_crowded && is_backfill => COPIES_BESIDE_BUCKET,
+            _ => COPIES_BESIDE_FOLDER,
+        };
         let upload = archived.write_parcel(parcel, sums);
         if must_archive {
             // Nothing is collected during an outage, so attempts that cannot be committed must not fill the disks.

@@ -68,7 +68,14 @@ async fn three_holders(silence: Duration) -> (Remote, File, impl FnOnce() -> Box
     let (view, name) = (ledger.view(), CopyName { epoch: Epoch(1), seq: 0 });
     let stores = view.nodes.iter().filter(|node| node.info.roles.store);
     let copies = stores.map(|node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name });
-    let file = File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect(), archived: None };
+    let file = File {
+        id: name,
+        hash: Default::default(),
+        bytes: 1,
+        copies: copies.collect(),
+        archived: None,
+        is_original: false,
+    };
     assert_eq!(store::holders(&view.nodes, &file).len(), 3);
     let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [silence; 2]);
 

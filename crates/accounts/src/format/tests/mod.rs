@@ -56,6 +56,7 @@ impl Run {
             bytes: bytes.len() as u64,
             copies: Vec::new(),
             archived: None,
+            is_original: false,
         };
         let (listed, shelf) = (shards.iter().enumerate().map(file).collect(), Arc::new(Shelf(shards, 0.into())));
         Self { shape, files: Files::new(shelf.clone(), 1 << 20), shelf, listed }

@@ -1,7 +1,8 @@
-//! A closed period's package, as one ZIP file: a certificate for each fund, two indexes and the signed manifest.
+//! A closed period's package, as one ZIP file: a certificate for each fund, two indexes, the breaks and the signed manifest.
 
 use super::issuer::{CutOffs, Issuer, secret};
 use super::packing::{Packed, Packer};
+use super::schedule::Scheduled;
 use super::{Kind, ROW_BYTES, report};
 use crate::http::App;
 use crate::http::admitting::Pass;
@@ -23,7 +24,7 @@ use evidence::package::{FileNames, INCLUDED, Manifest};
 use evidence::{Draft, IssueError, Keys, Preparation, Report};
 use futures::{FutureExt, StreamExt, stream};
 use holdings::{HoldingsError, Subject, long_work};
-use ledger::{Period, PeriodName};
+use ledger::{Period, PeriodName, workpapers::Paper};
 use query::{Bound, Extent};
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashSet};
@@ -60,14 +61,15 @@ pub struct PackageOrder {
     /// The texts of more certificates of this period and these funds, such as reconciliations.
     #[serde(default)]
     include: Vec<String>,
-    /// A name for the manifest and the index.
+    /// It is ignored: a package names the user who made it.
+    #[expect(dead_code, reason = "programs that were written for 0.6.0 send it")]
     preparer: Option<String>,
 }
 
 /// A closed period's package.
 #[utoipa::path(post, path = "/v1/package", request_body = PackageOrder, responses(
     (status = OK, content_type = "application/zip", description = "A certificate for each fund, `index.html`, \
-        `index.csv` and the signed `manifest.json`."),
+        `index.csv`, `breaks.csv` and its attachments if a reconciliation was saved, and the signed `manifest.json`."),
     ApiError,
 ))]
 pub async fn package(
@@ -90,7 +92,20 @@ pub async fn package(
     let cut_offs = CutOffs::of(&extent, from_block);
     let blank = issuer.draft(&node, &bound, cut_offs, period.log_size, None).await?;
     let (secret, memory, manifest) =
-        (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, order.preparer.clone()));
+        (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, caller.user.name.clone()));
+
+    let Scheduled { list, table, attachments } =
+        scheduled(&node, &caller, (order.period, &bound), &subjects, &memory).await?;
+    let attachments = stream::iter(attachments).then({
+        let (node, view) = (node.clone(), bound.view.clone());
+        move |(name, sha256)| {
+            let (node, view) = (node.clone(), view.clone());
+            async move {
+                let file = node.workpapers.file(&view, Paper::Attachment(sha256)).await?;
+                long_work(file.len() / WRITTEN_ROW_BYTES, move || Packed::other(name, &file)).await
+            }
+        }
+    });
 
     let mut names = FileNames::default();
     let files = Vec::from_iter(subjects.into_iter().map(|subject| (names.take(&title(&subject)), subject)));
@@ -104,7 +119,7 @@ pub async fn package(
     .await?;
     let (stamp, packer) = (
         bound.stamp(),
-        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), memory.clone()),
+        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), list, memory.clone()),
     );
     let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, rules, memory });
     let certificates = stream::iter(files).map(move |(name, subject)| {
@@ -114,10 +129,29 @@ pub async fn package(
     });
     let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
     let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
+    let files = certificates.chain(stream::iter(table).map(Ok)).chain(attachments);
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
-    let export =
-        Export::prepare(packer.pack(certificates.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
+    let export = Export::prepare(packer.pack(files.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(stamp, export.send("application/zip")))
+}
+
+/// The breaks that saved runs of just this period have found in these funds.
+async fn scheduled(
+    node: &Node,
+    caller: &Caller,
+    (period, bound): (PeriodName, &Bound),
+    of: &[Subject],
+    memory: &Account,
+) -> Result<Scheduled> {
+    let funds = BTreeSet::from_iter(of.iter().filter_map(|subject| match subject {
+        Subject::Fund(name) => Some(name.clone()),
+        Subject::Wallet(_) => None,
+    }));
+    let read = |reader: workpapers::Reader| reader.schedule(period, &funds);
+    let (schedule, stamp) = (node.workpapers.read(&caller.view, &caller.user, read).await?, bound.stamp());
+    let _held =
+        memory.try_hold(memory.capped(2 * schedule.breaks.iter().map(workpapers::Row::bytes).sum::<usize>()) / 2)?;
+    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, stamp)).await
 }
 
 impl PackageOrder {
@@ -162,7 +196,7 @@ fn title(subject: &Subject) -> String {
 }
 
 /// One that lists no file yet.
-fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, prepared_by: Option<String>) -> Manifest {
+fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, preparer: String) -> Manifest {
     let [after_ms, _] = extent.cut_offs();
     Manifest {
         period: name.to_string(),
@@ -170,7 +204,7 @@ fn manifest(Period { name, terms, closed_at, .. }: &Period, extent: Extent, prep
         after_ms,
         closed_ms: closed_at.as_millisecond().unsigned_abs(),
         issued_ms: Preparation::now(None).time_ms,
-        prepared_by,
+        prepared_by: Some(preparer),
         funds_version: terms.funds_version.0,
         tokens_version: terms.tokens_version.0,
         decoder_version: terms.decoder_version.0,

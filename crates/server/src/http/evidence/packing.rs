@@ -6,7 +6,7 @@ use api::rows::Rows;
 use bytes::Bytes;
 use corvid::B256;
 use evidence::package::{Entry, INDEX_PAGE, INDEX_TABLE, MANIFEST, Manifest};
-use evidence::{Answer, Draft, IndexPart, Signed};
+use evidence::{Answer, BreakList, Draft, IndexPart, Signed};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, TryStreamExt};
 use holdings::{Subject, long_work};
@@ -23,11 +23,11 @@ const OF_HOLDINGS: &str = "token token_id symbol whole_amount amount decimals un
 const OF_STATEMENTS: &str = "token token_id symbol whole_opening whole_in whole_out whole_joined whole_left \
     whole_closing whole_internal opening in out joined left closing internal decimals undecoded unexplained negative";
 
-/// A certificate, compressed, with its part of each index.
+/// A file, compressed, with its part of each index if it is a certificate.
 pub struct Packed {
     entry: Entry,
     file: PreparedZipFile,
-    page: IndexPart,
+    page: Option<IndexPart>,
     table: Bytes,
 }
 
@@ -46,7 +46,17 @@ impl Packed {
             _ => Bytes::new(),
         };
         let page = IndexPart::new(&name, fund.as_deref().or(wallet.as_deref()), signed);
-        Ok(Self { file: compressed(&name, file)?, entry: Entry::new(name, file, fund), page, table })
+        Ok(Self { file: compressed(&name, file)?, entry: Entry::new(name, file, fund), page: Some(page), table })
+    }
+
+    /// A file that is no certificate.
+    pub fn other(name: String, file: &[u8]) -> Result<Self> {
+        Ok(Self {
+            file: compressed(&name, file)?,
+            entry: Entry::new(name, file, None),
+            page: None,
+            table: Bytes::new(),
+        })
     }
 }
 
@@ -101,7 +111,8 @@ pub struct Packer {
     heading: Bytes,
     /// The indexes stay charged to it.
     memory: Account,
-    parts: Vec<(Entry, IndexPart, Bytes)>,
+    parts: Vec<(Entry, Option<IndexPart>, Bytes)>,
+    breaks: BreakList,
     zip: ZipWriter<StreamWriter<Written>>,
     written: Written,
 }
@@ -113,6 +124,7 @@ impl Packer {
         secret: B256,
         stamp: Stamp,
         has_statements: bool,
+        breaks: BreakList,
         memory: Account,
     ) -> Self {
         let columns = if has_statements { OF_STATEMENTS } else { OF_HOLDINGS }.split(' ');
@@ -125,12 +137,13 @@ impl Packer {
             heading,
             memory,
             parts: Vec::new(),
+            breaks,
             zip: ZipWriter::new_stream(written.clone()),
             written,
         }
     }
 
-    /// The certificates may come in any order.
+    /// The files may come in any order.
     pub fn pack(self, certificates: BoxStream<'static, Result<Packed>>) -> impl Stream<Item = Result<Bytes>> {
         stream::try_unfold((Some(self), certificates), async |(packer, mut certificates)| {
             let Some(mut packer) = packer else { return Ok(None) };
@@ -143,7 +156,7 @@ impl Packer {
 
     fn add(&mut self, Packed { entry, file, page, table }: Packed) -> Result<Bytes> {
         // Once in parts, and once whole.
-        self.memory.try_take(2 * (page.bytes() + table.len())).map_err(|busy| {
+        self.memory.try_take(2 * (page.as_ref().map_or(0, IndexPart::bytes) + table.len())).map_err(|busy| {
             ApiError::limit(format!("the package's index does not fit ({busy}): make packages of fewer funds"))
         })?;
         self.parts.push((entry, page, table));
@@ -152,16 +165,16 @@ impl Packer {
     }
 
     fn finish(self) -> Result<Bytes> {
-        let Self { blank, mut manifest, secret, heading, mut parts, mut zip, written, .. } = self;
+        let Self { blank, mut manifest, secret, heading, mut parts, breaks, mut zip, written, .. } = self;
         parts.sort_by_cached_key(|(Entry { fund, name, .. }, ..)| (fund.is_none(), fund.clone(), name.clone()));
         let (mut pages, mut table) = (Vec::new(), heading.to_vec());
         for (entry, page, rows) in parts {
             manifest.files.push(entry);
-            pages.push(page);
+            pages.extend(page);
             table.extend_from_slice(&rows);
         }
         let mut add = |name, file: &[u8]| zip.add_prepared_file(compressed(name, file)?).map_err(ApiError::unavailable);
-        let page = manifest.index_page(blank.bound.as_ref().expect("a period has a bound"), &pages);
+        let page = manifest.index_page(blank.bound.as_ref().expect("a period has a bound"), &pages, &breaks);
         for (name, file) in [(INDEX_PAGE, page.as_bytes()), (INDEX_TABLE, &table)] {
             manifest.files.push(Entry::new(name.into(), file, None));
             add(name, file)?;

@@ -1,5 +1,6 @@
 //! The parameters of a reconciliation, and the policy that some of them make.
 
+use super::saving::SaveParams;
 use super::transactions::MatchParams;
 use crate::http::books::{BooksUpload, SideFile};
 use crate::http::error::{ApiError, Result};
@@ -37,13 +38,14 @@ pub struct Asked<T> {
     pub file: FileParams,
     pub policy: PolicyParams,
     pub matching: MatchParams,
+    pub save: SaveParams,
 }
 
 impl<T> Asked<T> {
     /// Turns its question into another, and into the rest.
     pub fn split<U, Rest>(self, split: impl FnOnce(T) -> Result<(U, Rest)>) -> Result<(Asked<U>, Rest)> {
-        let Self { question, file, policy, matching } = self;
-        split(question).map(|(question, rest)| (Asked { question, file, policy, matching }, rest))
+        let Self { question, file, policy, matching, save } = self;
+        split(question).map(|(question, rest)| (Asked { question, file, policy, matching, save }, rest))
     }
 }
 
@@ -52,7 +54,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let mut pairs = Pairs::of(parts)?;
-        Ok(Self { file: pairs.take()?, policy: pairs.take()?, matching: pairs.take()?, question: pairs.rest()? })
+        Ok(Self {
+            file: pairs.take()?,
+            policy: pairs.take()?,
+            matching: pairs.take()?,
+            save: pairs.take()?,
+            question: pairs.rest()?,
+        })
     }
 }
 

@@ -39,7 +39,7 @@ pub struct MatchParams {
     #[param(value_type = Option<String>)]
     netting: Option<Netting>,
     /// The last block in which a row's movement is looked for, in the form of `at`. By default, W, or W at a period's close.
-    until: Option<String>,
+    pub until: Option<String>,
 }
 
 /// Transactions that have been matched. It names no fund that the caller may not see.
@@ -59,7 +59,7 @@ pub struct Matched {
 
 impl Matched {
     pub async fn new(node: &Node, asked: &Asked<Question>, upload: BooksUpload, memory: &Account) -> Result<Self> {
-        let (Asked { question, file: params, policy, matching }, caller) = (asked, &upload.caller);
+        let (Asked { question, file: params, policy, matching, .. }, caller) = (asked, &upload.caller);
         let (ask, fund) = (question.ask(caller, None), question.fund.as_deref());
         let mut extent = question.extent(node, caller).await?;
         let terms = matching.terms(node, caller, question, &extent).await?;

@@ -1,0 +1,86 @@
+//! The part of a package's page that lists the breaks of saved reconciliations, and who has signed each off.
+
+use super::table;
+use crate::package::BREAKS_TABLE;
+use maud::{Markup, html};
+
+/// The package's breaks, in words.
+#[derive(Default)]
+pub struct BreakList {
+    /// A sentence for each run.
+    pub runs: Vec<String>,
+    /// How many breaks are in each state.
+    pub counts: Vec<(String, usize)>,
+    /// Those that the page has room for.
+    pub shown: Vec<ShownBreak>,
+    /// The package's funds that no run has compared.
+    pub left_out: Vec<String>,
+    /// The first and the last of some lost entries that may have been about the period.
+    pub given_up: Vec<(u64, u64)>,
+}
+
+pub struct ShownBreak {
+    pub id: String,
+    pub fund: String,
+    /// Its kind, asset, wallet and transaction.
+    pub about: Vec<String>,
+    pub state: String,
+    pub note: String,
+    pub events: Vec<String>,
+    /// The names of its attachments in the package.
+    pub files: Vec<String>,
+    /// Who explained it and who approved it, each with the time.
+    pub people: [Option<(String, String)>; 2],
+    pub difference: String,
+}
+
+impl BreakList {
+    pub(super) fn markup(&self) -> Markup {
+        let all: usize = self.counts.iter().map(|(_, count)| count).sum();
+        let headings = ["Break", "Fund", "Of", "State", "Explanation", "Explained by", "Approved by"];
+        html! {
+            h2 { "Breaks" }
+            @for (first, last) in &self.given_up {
+                p { strong {
+                    "WARNING: the entries " (first) " to " (last) " of the registers were lost, and were given up with those "
+                    "that built on them. Runs, explanations and approvals of this period may be missing here."
+                } }
+            }
+            @if self.runs.is_empty() {
+                p { "No reconciliation of these funds was saved for just this period's blocks and versions." }
+            } @else {
+                @if !self.left_out.is_empty() {
+                    p { "No reconciliation was saved for these funds: " @for fund in &self.left_out { bdi.name { (fund) } ". " } }
+                }
+                ul { @for run in &self.runs { li { bdi { (run) } } } }
+                p {
+                    @for (state, count) in &self.counts { (state) ": " (count) ". " }
+                    "An approved break is still a break. Explanations are their authors' words, and nothing here proves them. "
+                    @if self.shown.len() < all { "These are " (self.shown.len()) " of " (all) " breaks. " }
+                    a href=(BREAKS_TABLE) { (BREAKS_TABLE) } " has them all."
+                }
+                (table(&headings, &["Books less chain"], self.shown.iter().map(ShownBreak::cells)))
+            }
+        }
+    }
+}
+
+impl ShownBreak {
+    fn cells(&self) -> Markup {
+        html! {
+            td { (self.id) }
+            td { bdi.name { (self.fund) } }
+            td { @for line in &self.about { bdi { (line) } br; } }
+            td { (self.state) }
+            td {
+                @for line in self.note.lines() { bdi { (line) } br; }
+                @for event in &self.events { "Event " (event) br; }
+                @for file in &self.files { a href=(file) download { (file) } br; }
+            }
+            @for person in &self.people {
+                td { @if let Some((name, time)) = person { bdi { (name) } br; (time) } }
+            }
+            td.number { (self.difference) }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! The head of the workpapers: what people have said of the chain's figures, which nothing can make again.
+//!
+//! The entries are in files, and the ledger knows only which files those are and where they end. A file is in the archive
+//! before it is listed, and an entry is acknowledged and shown only once the record has its commit.
+
+use crate::command::require;
+use crate::{FileId, Refusal, Revision, State, Subject, User};
+use corvid::{B256, Height};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// The end of some first entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    pub entries: u64,
+    /// Of them all, in order.
+    pub digest: B256,
+}
+
+/// A file of the workpapers, by a name that it keeps in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Paper {
+    /// The part that follows this many entries.
+    Entries(u64),
+    /// By its SHA-256.
+    Attachment(B256),
+}
+
+impl Paper {
+    /// Where a restore from a backup leaves it in the new archive.
+    pub fn object(self) -> String {
+        format!("restored-workpapers/{}", String::from(self))
+    }
+}
+
+impl From<Paper> for String {
+    fn from(paper: Paper) -> Self {
+        match paper {
+            Paper::Entries(before) => before.to_string(),
+            Paper::Attachment(sha256) => sha256.to_string(),
+        }
+    }
+}
+
+impl TryFrom<String> for Paper {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse().map(Self::Entries).or_else(|_| text.parse().map(Self::Attachment)).or(Err("it names no file"))
+    }
+}
+
+/// A Bloom filter of names. It may have too many, never too few.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Names([u64; 32]);
+
+impl Names {
+    fn bits(name: &str) -> impl Iterator<Item = (usize, u64)> {
+        let digest = crate::digest(&name);
+        (0..4).map(move |nth| (usize::from(digest[2 * nth] % 32), 1 << (digest[2 * nth + 1] % 64)))
+    }
+
+    pub fn add(&mut self, name: &str) {
+        Self::bits(name).for_each(|(word, bit)| self.0[word] |= bit);
+    }
+
+    pub fn may_have(&self, name: &str) -> bool {
+        Self::bits(name).all(|(word, bit)| self.0[word] & bit != 0)
+    }
+}
+
+/// What some entries are about. It tells which answers can do without them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Topics {
+    pub registers: Names,
+    pub funds: Names,
+    /// The lowest and the highest at which their runs end.
+    pub blocks: Option<(Height, Height)>,
+}
+
+impl Topics {
+    pub fn add(&mut self, other: &Self) {
+        for (own, other) in [(&mut self.registers, &other.registers), (&mut self.funds, &other.funds)] {
+            own.0.iter_mut().zip(other.0).for_each(|(own, other)| *own |= other);
+        }
+        self.blocks = self.blocks.into_iter().chain(other.blocks).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
+
+    pub fn may_have_block(&self, block: Height) -> bool {
+        self.blocks.is_some_and(|(lowest, highest)| (lowest..=highest).contains(&block))
+    }
+}
+
+/// A file of entries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub end: End,
+    pub topics: Topics,
+    /// The entry by which an admin accepted its loss.
+    pub given_up_by: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    pub(crate) end: End,
+    /// Only the last entry can be waiting for the record.
+    before_last: End,
+    added_at: Revision,
+    /// No break's number is used again, even if its entry is lost.
+    pub last_break: usize,
+    /// Each under the number of entries before it.
+    pub parts: OrdMap<u64, Part>,
+    /// One with no ID is still [an object](Paper::object) of the archive.
+    pub papers: OrdMap<Paper, Option<FileId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Append(Box<Append>),
+    /// Papers of a backup have become files of the store.
+    Adopt(Vec<(Paper, FileId)>),
+}
+
+/// One more entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Append {
+    /// What it was checked against.
+    pub after: End,
+    /// Its [`End::digest`].
+    pub digest: B256,
+    pub topics: Topics,
+    pub last_break: usize,
+    pub part: FileId,
+    /// Whether `part` begins with the entries of the last part, and replaces it. So files stay few.
+    pub extends_last: bool,
+    pub attachments: Vec<(B256, FileId)>,
+    /// Parts that [are lost](State::lost_workpapers).
+    pub gives_up: Vec<u64>,
+    /// Who must still have this token and these rights.
+    pub author: User,
+}
+
+impl Change {
+    pub fn files(&self) -> Vec<FileId> {
+        match self {
+            Self::Append(it) => it.attachments.iter().map(|(_, id)| *id).chain([it.part]).collect(),
+            Self::Adopt(papers) => papers.iter().map(|(_, id)| *id).collect(),
+        }
+    }
+}
+
+impl Head {
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.papers.values().flatten().copied()
+    }
+
+    /// As a cluster has it that is founded from a backup.
+    pub fn for_backup(&self) -> Self {
+        let papers = self.papers.keys().map(|&paper| (paper, None::<FileId>)).collect();
+        Self { before_last: self.end, added_at: Revision::default(), papers, ..self.clone() }
+    }
+}
+
+impl State {
+    /// The entries that no disk can take back. No other may be shown, or built upon.
+    pub fn recorded_workpapers(&self) -> End {
+        if self.awaits_workpaper() { self.workpapers.before_last } else { self.workpapers.end }
+    }
+
+    /// Whether an entry is committed, and waits for the record.
+    pub fn awaits_workpaper(&self) -> bool {
+        self.record.has_begun() && self.workpapers.added_at > self.recorded_revision()
+    }
+
+    /// How many of their files a restore would lack, and a store can still upload. All count while the archive may have
+    /// gone back, and has not been listed.
+    pub fn unarchived_workpapers(&self) -> usize {
+        let suspects = match self.record.mended_at {
+            Some(_) => self.workpapers.files().collect(),
+            None => self.inventory().unarchived.union(self.record.uploads.iter().map(|(_, id)| *id).collect()),
+        };
+        suspects
+            .iter()
+            .filter_map(|id| self.files.get(*id))
+            .filter(|it| it.is_original && !it.copies.is_empty())
+            .count()
+    }
+
+    /// The parts that no store and no archive has, as far as is known, and that nobody has given up.
+    pub fn lost_workpapers(&self) -> Vec<u64> {
+        let is_gone = |id| self.files.get(id).is_none_or(|it| it.copies.is_empty() && it.archive_copy().is_none());
+        let is_lost =
+            |&first: &u64| self.workpapers.papers.get(&Paper::Entries(first)).is_none_or(|id| id.is_some_and(is_gone));
+        let kept = self.workpapers.parts.iter().filter(|(_, part)| part.given_up_by.is_none());
+        kept.map(|(first, _)| *first).filter(is_lost).collect()
+    }
+
+    /// Returns the files that it replaces.
+    pub(crate) fn change_workpapers(&mut self, change: Change) -> Result<Vec<FileId>, Refusal> {
+        match change {
+            Change::Append(append) => self.append_workpaper(*append),
+            Change::Adopt(adopted) => {
+                let papers = &mut self.workpapers.papers;
+                if adopted.iter().any(|(paper, _)| papers.get(paper) != Some(&None)) {
+                    return Err(Refusal::Taken);
+                }
+                papers.extend(adopted.into_iter().map(|(paper, id)| (paper, Some(id))));
+                Ok(Vec::new())
+            }
+        }
+    }
+
+    fn append_workpaper(&mut self, append: Append) -> Result<Vec<FileId>, Refusal> {
+        let Append { after, digest, mut topics, last_break, part, extends_last, attachments, gives_up, author } =
+            append;
+        if after != self.workpapers.end || self.awaits_workpaper() {
+            return Err(Refusal::Taken);
+        }
+        if !self.access.lists(&author) {
+            return Err(Refusal::Overtaken(Subject::user(&author.name)));
+        }
+        let lost = if gives_up.is_empty() { Vec::new() } else { self.lost_workpapers() };
+        require!(gives_up.iter().all(|it| lost.contains(it)), "a file of entries has come back, and is not given up");
+        let (head, end) = (&mut self.workpapers, End { entries: after.entries + 1, digest });
+        let is_extended =
+            |(first, it): &&(u64, Part)| extends_last && it.given_up_by.is_none() && !lost.contains(first);
+        let last = head.parts.get_max().filter(is_extended);
+        require!(last.is_some() == extends_last, "there is no file of entries to extend");
+        last.inspect(|(_, last)| topics.add(&last.topics));
+        let first = last.map_or(after.entries, |(first, _)| *first);
+        head.parts.insert(first, Part { end, topics, given_up_by: None });
+        (head.before_last, head.end, head.added_at, head.last_break) = (after, end, self.revision, last_break);
+
+        let mut replaced = Vec::new();
+        for first in gives_up {
+            head.parts[&first].given_up_by = Some(end.entries);
+            replaced.extend(head.papers.remove(&Paper::Entries(first)).flatten());
+        }
+        let attachments = attachments.into_iter().map(|(sha256, id)| (Paper::Attachment(sha256), id));
+        for (paper, id) in attachments.chain([(Paper::Entries(first), part)]) {
+            replaced.extend(head.papers.insert(paper, Some(id)).flatten());
+        }
+        Ok(replaced)
+    }
+}

@@ -1,0 +1,111 @@
+//! The head of the workpapers: when an entry counts, and how its files are kept.
+
+use crate::fixture::Fixture;
+use corvid::B256;
+use ledger::workpapers::{Append, Change, End, Paper};
+use ledger::{ArchiveReport, Command, File, FileId, Outcome, Refusal, Role, Subject, Task, User, Work};
+
+fn ann() -> User {
+    User { name: "ann".into(), role: Role::Admin, funds: None, token_hash: B256::repeat_byte(1) }
+}
+
+fn with_ann() -> Fixture {
+    let mut ledger = Fixture::recording();
+    ledger.run(Command::PutUser(ann())).unwrap();
+    ledger.record();
+    ledger
+}
+
+impl Fixture {
+    /// Commits the next entry, as `edit` leaves it and its file. Returns the ID of that request too.
+    fn append_as(&mut self, edit: impl FnOnce(&mut Append, &mut File)) -> (Result<Outcome, Refusal>, u128) {
+        let (holder, after) = (self.acquire(Task::Workpapers), self.state.recorded_workpapers());
+        let (digest, part) = (B256::repeat_byte(after.entries as u8 + 1), holder.name());
+        let (topics, attachments, gives_up) = Default::default();
+        let mut append = Append {
+            after,
+            digest,
+            topics,
+            last_break: 0,
+            part,
+            extends_last: false,
+            attachments,
+            gives_up,
+            author: ann(),
+        };
+        let work = |append: &Append| Work::Workpapers(Change::Append(append.clone().into()));
+        let mut files = self.files_of(&work(&append));
+        edit(&mut append, &mut files[0]);
+        let result = self.run(Command::Commit { epoch: holder.epoch, files, work: work(&append) });
+        let id = self.state.revision.0.into();
+        self.run(Command::Revoke(holder.epoch)).unwrap();
+        (result, id)
+    }
+
+    fn workpaper_files(&self) -> Vec<FileId> {
+        self.state.workpapers.files().collect()
+    }
+}
+
+#[test]
+fn an_entry_is_acknowledged_shown_and_built_upon_only_once_it_is_recorded() {
+    let mut ledger = with_ann();
+    let (result, id) = ledger.append_as(|_, _| ());
+    assert_eq!((result, ledger.state.recorded_result(id)), (Ok(Outcome::Done), None));
+    assert_eq!(ledger.state.recorded_workpapers(), End::default());
+    let first = End { entries: 1, digest: B256::repeat_byte(1) };
+    assert_eq!(ledger.append_as(|it, _| it.after = first).0, Err(Refusal::Taken));
+
+    ledger.record();
+    assert_eq!(
+        (ledger.state.recorded_result(id), ledger.state.recorded_workpapers()),
+        (Some(Ok(Outcome::Done)), first)
+    );
+    assert_eq!(ledger.append_as(|it, _| it.after = End::default()).0, Err(Refusal::Taken));
+    ledger.append_as(|it, _| it.extends_last = true).0.unwrap();
+    assert_eq!((ledger.state.recorded_workpapers(), ledger.state.files.all().len()), (first, 1));
+}
+
+#[test]
+fn there_is_one_writer_whose_author_must_still_have_the_token() {
+    let mut ledger = with_ann();
+    let refusal = Refusal::Overtaken(Subject::user("ann"));
+    assert_eq!(ledger.append_as(|it, _| it.author.token_hash = B256::repeat_byte(2)).0, Err(refusal));
+    ledger.acquire(Task::Workpapers);
+    assert!(matches!(ledger.try_acquire("b", Some(Task::Workpapers)), Err(Refusal::Taken)));
+}
+
+#[test]
+fn a_file_needs_the_archive_and_three_stores_and_is_never_evicted() {
+    let mut ledger = with_ann();
+    assert!(matches!(ledger.append_as(|_, file| file.archived = None).0, Err(Refusal::NotArchived(_))));
+    assert!(matches!(ledger.append_as(|_, file| file.copies.truncate(2)).0, Err(Refusal::TooFewCopies { .. })));
+    ledger.append_as(|_, _| ()).0.unwrap();
+    let id = ledger.workpaper_files()[0];
+    for report in [ArchiveReport::Moved { in_bucket: true }, ArchiveReport::Evicted("a".into(), vec![(id, id)])] {
+        ledger.run(Command::ReportArchive(report)).unwrap();
+    }
+    let file = ledger.state.files.get(id).unwrap();
+    assert_eq!((file.copies.len(), file.copies_wanted()), (3, 3));
+}
+
+#[test]
+fn a_successor_has_every_entry_and_its_file() {
+    let mut old = with_ann();
+    old.append_as(|_, _| ()).0.unwrap();
+    let new = old.successor(|_| ());
+    assert_eq!((new.state.recorded_workpapers().entries, new.workpaper_files()), (1, old.workpaper_files()));
+    assert!(new.state.files.get(new.workpaper_files()[0]).unwrap().archive_copy().is_some());
+}
+
+#[test]
+fn only_a_part_that_nobody_has_is_given_up() {
+    let mut old = with_ann();
+    old.append_as(|_, _| ()).0.unwrap();
+    old.record();
+    assert!(matches!(old.append_as(|it, _| it.gives_up = vec![0]).0, Err(Refusal::Invalid(_))));
+    old.state.workpapers.papers.remove(&Paper::Entries(0));
+    assert_eq!(old.state.lost_workpapers(), [0]);
+    old.append_as(|it, _| it.gives_up = vec![0]).0.unwrap();
+    assert_eq!((old.state.lost_workpapers(), old.state.workpapers.parts[&0].given_up_by), (vec![], Some(2)));
+}

@@ -1,0 +1,54 @@
+//! Joins the registers of breaks to the query engine: it gets their rows, and they get its reading of periods.
+
+use futures::FutureExt;
+use ledger::{Period, State};
+use query::{Ask, BreaksSource, QueryError};
+use std::sync::Arc;
+use tokio::runtime::Handle;
+use workpapers::{Basis, Closed, Compared, Error, Reader, Workpapers};
+
+/// What the rows of one scan may take, since they are held at once.
+const MAX_BYTES: usize = 256 << 20;
+
+/// The entries are read on the caller's runtime, which is the store's.
+pub fn source(workpapers: Arc<Workpapers>) -> BreaksSource {
+    let runtime = Handle::current();
+    Arc::new(move |view, user, funds, period| {
+        let (workpapers, mut bytes) = (workpapers.clone(), 0);
+        let read = move |reader: Reader| {
+            let fitting = reader.rows(funds.as_ref(), period)?.map(|row| {
+                bytes += row.bytes();
+                (bytes <= MAX_BYTES).then_some(row)
+            });
+            let advice = "name their funds with `fund = ...`, or use `breaks list`";
+            let too_many = || Error::Limit(format!("the breaks take over {} MiB: {advice}", MAX_BYTES >> 20));
+            fitting.collect::<Option<_>>().ok_or_else(too_many)
+        };
+        let task = runtime.spawn(async move { workpapers.read(&view, &user, read).await });
+        task.map(|outcome| match outcome {
+            Ok(Ok(rows)) => Ok(rows),
+            Ok(Err(Error::Limit(why))) => Err(QueryError::Limit(why)),
+            Ok(Err(error)) => Err(QueryError::Unavailable(error.to_string())),
+            Err(error) => Err(QueryError::Unavailable(error.to_string())),
+        })
+        .boxed()
+    })
+}
+
+pub fn closed_periods(view: &State) -> Vec<Closed> {
+    let closed = |&Period { name, ref terms, .. }: &Period| {
+        let edges = Ask { period: Some(name), ..Ask::default() }.edges(view, [None; 2]).expect("it is closed");
+        let basis = Basis {
+            block: terms.block,
+            block_hash: terms.block_hash,
+            compared: Compared::Transactions,
+            from_block: Some(terms.from_block),
+            cut_offs_ms: edges.map(|edge| edge?.cut_off()),
+            funds_version: terms.funds_version.0,
+            tokens_version: terms.tokens_version.0,
+            decoder_version: terms.decoder_version.0,
+        };
+        Closed { name, basis }
+    };
+    view.periods.iter().map(closed).collect()
+}

@@ -1,0 +1,276 @@
+//! Entries as they are stored: a line of JSON each. They are kept for good, so a field is only ever added, with a default.
+
+use crate::{Result, require};
+use api::MAX_ATTACHED_BYTES;
+use corvid::{Address, B256, Height, Millis, TokenId};
+use jiff::Timestamp;
+use ledger::PeriodName;
+use ledger::workpapers::Topics;
+use reconciliation::{Amount, Money, Policy};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use std::collections::BTreeSet;
+use std::{fmt, ops::RangeInclusive, str::FromStr};
+
+/// Of one explanation.
+const MAX_NOTE_CHARS: usize = 10_000;
+const MAX_EVENTS: usize = 32;
+const MAX_FILES: usize = 16;
+const MAX_FILE_NAME_BYTES: usize = 200;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// What all attempts at it share.
+    pub change: B256,
+    /// A digest of what was asked.
+    pub request: B256,
+    pub by: String,
+    pub time: Timestamp,
+    pub act: Act,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// A reconciliation, as what it changes in its register. It has found the other breaks of its funds as they last stood.
+    Run {
+        terms: Box<Terms>,
+        outcomes: Vec<(BreakId, Outcome)>,
+    },
+    Explain(Target, Explanation),
+    Approve(Target),
+    /// An admin accepts the loss of the parts that follow these numbers of entries.
+    GiveUp(Vec<u64>),
+}
+
+/// What a run has made of a break.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Opened(Finding),
+    /// It goes on as it stands in the run that is this entry.
+    Kept(u64, Finding),
+    Cleared,
+    /// It lies outside what was compared, and stays with the run before.
+    Passed,
+}
+
+/// A break, in the run that is the entry `run`. The rest is what that run is about, in case its entry is lost.
+#[derive(Serialize, Deserialize)]
+pub struct Target {
+    pub(crate) id: BreakId,
+    pub(crate) run: u64,
+    pub(crate) register: PeriodName,
+    pub(crate) fund: String,
+    pub(crate) block: Height,
+}
+
+impl Act {
+    pub(crate) fn register(&self) -> Option<PeriodName> {
+        match self {
+            Self::Run { terms, .. } => Some(terms.register),
+            Self::Explain(target, _) | Self::Approve(target) => Some(target.register),
+            Self::GiveUp(_) => None,
+        }
+    }
+
+    pub(crate) fn topics(&self) -> Topics {
+        let (funds, block) = match self {
+            Self::Run { terms, .. } => (Vec::from_iter(&terms.funds), terms.basis.block),
+            Self::Explain(target, _) | Self::Approve(target) => (vec![&target.fund], target.block),
+            Self::GiveUp(_) => return Topics::default(),
+        };
+        let mut topics = Topics { blocks: Some((block, block)), ..Topics::default() };
+        self.register().inspect(|&name| topics.registers.add(&crate::registers::key(name)));
+        funds.into_iter().for_each(|fund| topics.funds.add(fund));
+        topics
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Compared {
+    Balances,
+    Transactions,
+}
+
+/// The side of the chain that a run has compared. What is said of a break belongs to one of these.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Basis {
+    pub block: Height,
+    pub block_hash: B256,
+    pub compared: Compared,
+    /// Of transactions.
+    pub from_block: Option<Height>,
+    /// Of transactions: the moments that were named as its edges. They decide which of the books' rows are compared.
+    pub cut_offs_ms: [Option<Millis>; 2],
+    pub funds_version: u64,
+    pub tokens_version: u64,
+    pub decoder_version: u64,
+}
+
+impl Basis {
+    /// That of the balances at its end.
+    pub fn of_balances(self) -> Self {
+        Self { compared: Compared::Balances, from_block: None, cut_offs_ms: [None; 2], ..self }
+    }
+}
+
+/// What a run compared, and how.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// It has the form of a period's name.
+    pub register: PeriodName,
+    pub basis: Basis,
+    /// It says nothing of any other fund.
+    pub funds: BTreeSet<String>,
+    /// Of transactions: the moments whose rows it has compared.
+    pub booked_ms: Option<RangeInclusive<Millis>>,
+    /// Of transactions: the last block in which a movement was looked for.
+    pub until_block: Option<Height>,
+    /// Whether the user stated all its bounds.
+    pub is_final: bool,
+    pub books_sha256: B256,
+    /// Unless the comparison was exact.
+    pub policy: Option<Policy>,
+}
+
+/// A break as one run found it. Its fields are those of the reconciliation's reply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    pub fund: Box<str>,
+    pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<Box<TokenId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
+    pub kind: Box<str>,
+    pub books: Amount,
+    pub chain: Amount,
+    pub difference: Amount,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<Box<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Box<Money>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<Box<str>>,
+    /// When the date of its row begins, even if another row could stand in its place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub booked_ms: Option<Millis>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tx_hash: Option<Box<B256>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub block: Option<Height>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub event_index: Option<u32>,
+    /// The transactions that it may be about, if that cannot be told.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub candidates: Vec<B256>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    pub note: String,
+    pub events: Vec<EventId>,
+    pub files: Vec<Attachment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub name: String,
+    pub bytes: u64,
+    pub sha256: B256,
+}
+
+impl Explanation {
+    pub fn check_counts(events: usize, files: usize) -> Result<()> {
+        require!(events <= MAX_EVENTS, Limit, "an explanation may name {MAX_EVENTS} events");
+        require!(files <= MAX_FILES, Limit, "an explanation may have {MAX_FILES} files");
+        Ok(())
+    }
+
+    /// Refuses what is empty or too large.
+    pub fn check(note: &str, files: &[Attachment]) -> Result<()> {
+        require!(!note.trim().is_empty(), Invalid, "an explanation needs a note");
+        require!(!note.contains('\0'), Invalid, "a note is text, and cannot have a NUL character");
+        require!(note.chars().count() <= MAX_NOTE_CHARS, Limit, "a note may have {MAX_NOTE_CHARS} characters");
+        let (bytes, mib) = (files.iter().map(|file| file.bytes).sum::<u64>(), MAX_ATTACHED_BYTES >> 20);
+        require!(bytes <= MAX_ATTACHED_BYTES as u64, Limit, "an explanation's files may have {mib} MiB together");
+        for (nth, Attachment { name, bytes, .. }) in files.iter().enumerate() {
+            let is_plain = !name.contains(|c: char| api::is_active(c) || "/\\".contains(c));
+            require!(
+                is_plain && !name.trim_matches(['.', ' ']).is_empty() && name.len() <= MAX_FILE_NAME_BYTES,
+                Invalid,
+                "a file's name has 1 to {MAX_FILE_NAME_BYTES} bytes, and no slash or control character"
+            );
+            require!(*bytes > 0, Invalid, "the file {name:?} is empty");
+            require!(files[..nth].iter().all(|other| other.name != *name), Invalid, "two files are named {name:?}");
+        }
+        Ok(())
+    }
+}
+
+/// Breaks are numbered from 1, in the order in which the cluster first found them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BreakId(pub(crate) usize);
+
+impl fmt::Display for BreakId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "B-{}", self.0)
+    }
+}
+
+impl FromStr for BreakId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let number = text.strip_prefix("B-").or(text.strip_prefix("b-")).and_then(|digits| digits.parse().ok());
+        number.filter(|&number| number > 0).map(Self).ok_or("the ID of a break has the form B-17")
+    }
+}
+
+/// Where an event is in the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EventId {
+    pub block: Height,
+    pub tx_index: u32,
+    pub event_index: u32,
+}
+
+impl fmt::Display for EventId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}/{}", self.block, self.tx_index, self.event_index)
+    }
+}
+
+impl FromStr for EventId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let parse = || {
+            let (block, (tx, event)) = text.split_once('/').and_then(|(a, rest)| Some((a, rest.split_once('/')?)))?;
+            Some(Self { block: block.parse().ok()?, tx_index: tx.parse().ok()?, event_index: event.parse().ok()? })
+        };
+        parse().ok_or("an event has the form BLOCK/TX_INDEX/EVENT_INDEX, such as 167/0/2")
+    }
+}
+
+macro_rules! as_text {
+    ($($name:ident),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, out: S) -> std::result::Result<S::Ok, S::Error> {
+                out.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(input: D) -> std::result::Result<Self, D::Error> {
+                String::deserialize(input)?.parse().map_err(D::Error::custom)
+            }
+        }
+    )*};
+}
+as_text!(BreakId, EventId);

@@ -1,0 +1,235 @@
+//! What the entries add up to.
+
+use crate::entry::{Entry, Outcome, Target};
+use crate::holes::Holes;
+use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
+use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Result, Terms, require};
+use corvid::B256;
+use ledger::{PeriodName, User};
+use serde::Serialize;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+/// What a run did to its register.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Saved {
+    pub added: u64,
+    pub reopened: u64,
+    pub cleared: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Register {
+    pub runs: Vec<Arc<Run>>,
+    /// In order.
+    pub breaks: Vec<BreakId>,
+    /// Places in [`Registers::series`], by fund.
+    pub series: BTreeMap<(Compared, String), usize>,
+}
+
+#[derive(Default)]
+pub struct Registers {
+    pub(crate) breaks: BTreeMap<BreakId, Break>,
+    pub(crate) series: Vec<Series>,
+    /// By [`key`].
+    pub(crate) by_name: BTreeMap<String, Register>,
+    /// The request and the entry of each change.
+    changes: HashMap<B256, (B256, u64)>,
+    /// The parts that each such entry gave up.
+    pub(crate) given_up: BTreeMap<u64, Vec<u64>>,
+    pub(crate) holes: Holes,
+    pub(crate) attached_bytes: u64,
+}
+
+/// Names that differ only in case are one name.
+pub(crate) fn key(register: PeriodName) -> String {
+    register.to_string().to_lowercase()
+}
+
+impl Registers {
+    /// Adds the entry `number`. It judges nothing, so a later change of the rules leaves the past as it was.
+    pub(crate) fn apply(&mut self, number: u64, Entry { change, request, by, time, act }: Entry) {
+        if self.holes.swallow(number, &act) {
+            return;
+        }
+        self.changes.insert(change, (request, number));
+        let origin = Arc::new(Origin { entry: number, by, time });
+        match act {
+            Act::Run { terms, outcomes } => self.apply_run(origin, *terms, outcomes),
+            Act::Explain(target, explanation) => self.apply_sign_off(origin, target, Some(explanation)),
+            Act::Approve(target) => self.apply_sign_off(origin, target, None),
+            Act::GiveUp(parts) => drop(self.given_up.insert(number, parts)),
+        }
+    }
+
+    fn apply_run(&mut self, origin: Arc<Origin>, terms: Terms, outcomes: Vec<(BreakId, Outcome)>) {
+        let mut saved = Saved::default();
+        for (id, outcome) in &outcomes {
+            match outcome {
+                Outcome::Opened(_) if self.breaks.contains_key(id) => saved.reopened += 1,
+                Outcome::Opened(_) => saved.added += 1,
+                Outcome::Cleared => saved.cleared += 1,
+                Outcome::Kept(..) | Outcome::Passed => {}
+            }
+        }
+        let (register, compared) = (self.by_name.entry(key(terms.register)).or_default(), terms.basis.compared);
+        let name = register.runs.first().map_or(terms.register, |first| first.terms.register);
+        let run = Arc::new(Run { origin, terms, saved });
+        register.runs.push(run.clone());
+        let mut places = HashMap::new();
+        for fund in &run.terms.funds {
+            let nth = *register.series.entry((compared, fund.clone())).or_insert(self.series.len());
+            if nth == self.series.len() {
+                self.series.push(Series { register: name, compared, fund: fund.clone(), runs: vec![], breaks: vec![] });
+            }
+            self.series[nth].runs.push(run.clone());
+            places.insert(fund.as_str(), nth);
+        }
+        for (id, outcome) in outcomes {
+            let marked = self.breaks.entry(id).or_insert_with(|| {
+                let Outcome::Opened(finding) = &outcome else { unreachable!("a break begins by being found") };
+                let series = places[&*finding.fund];
+                register.breaks.push(id);
+                self.series[series].breaks.push(id);
+                Break { series, marks: Vec::with_capacity(1), version: 0 }
+            });
+            let mark = mark(marked, &self.series[marked.series], &run, outcome);
+            marked.version = marked.version.max(mark.standing.version);
+            marked.marks.push(mark);
+        }
+    }
+
+    /// With no explanation, it is an approval.
+    fn apply_sign_off(&mut self, origin: Arc<Origin>, target: Target, explanation: Option<Explanation>) {
+        let (marked, entry) = (self.breaks.get_mut(&target.id).expect("an entry names a known break"), origin.entry);
+        let series = &self.series[marked.series];
+        let run = series.run(target.run).clone();
+        let mut standing = marked.found_in(&run, entry).expect("a break is signed off where it stands").clone();
+        let step = if let Some(explanation) = explanation {
+            self.attached_bytes += explanation.files.iter().map(|file| file.bytes).sum::<u64>();
+            let explained = Explained { origin: origin.clone(), run: run.clone(), explanation };
+            (standing.explained, standing.approved) = (Some(explained.into()), None);
+            Step::Explained
+        } else {
+            standing.approved = Some(origin.clone());
+            Step::Approved
+        };
+        marked.version += 1;
+        standing.version = marked.version;
+        let is_current = marked.last(series, entry).is_some_and(|(_, last)| last.origin.entry == target.run);
+        let is_passed = marked.is_passed(entry);
+        marked.marks.push(Mark { origin, step, run, standing, is_current, is_passed });
+    }
+
+    /// The entry that an earlier attempt at this change has made.
+    pub(crate) fn made(&self, change: B256, request: B256) -> Result<Option<u64>> {
+        let Some(&(first, entry)) = self.changes.get(&change) else { return Ok(None) };
+        require!(
+            first == request,
+            Invalid,
+            "another change has had this ID, so this one was not made: draw a new ID for each change"
+        );
+        Ok(Some(entry))
+    }
+}
+
+fn mark(of: &Break, series: &Series, run: &Arc<Run>, outcome: Outcome) -> Mark {
+    let (origin, version) = (run.origin.clone(), of.version + 1);
+    let before = || of.last(series, origin.entry - 1).expect("it was found before");
+    let (step, run, standing) = match outcome {
+        Outcome::Opened(finding) => {
+            let (finding, opened) = (finding.into(), origin.clone());
+            (
+                Step::Found,
+                run,
+                Standing { finding, opened, explained: None, approved: None, is_cleared: false, version },
+            )
+        }
+        Outcome::Kept(from, finding) => {
+            let kept = of.found_in(series.run(from), origin.entry).expect("it stands in the run that is followed");
+            (Step::Found, run, Standing { finding: finding.into(), ..kept.clone() })
+        }
+        Outcome::Cleared => (Step::Cleared, run, Standing { is_cleared: true, version, ..before().0.clone() }),
+        Outcome::Passed => (Step::Passed, series.run(before().1.origin.entry), before().0.clone()),
+    };
+    Mark { origin, step, run: run.clone(), standing, is_current: true, is_passed: step == Step::Passed }
+}
+
+/// A closed period.
+#[derive(Clone, Copy)]
+pub struct Closed {
+    pub name: PeriodName,
+    /// Of its transactions.
+    pub basis: Basis,
+}
+
+impl Closed {
+    pub(crate) fn basis_of(&self, compared: Compared) -> Basis {
+        if compared == Compared::Balances { self.basis.of_balances() } else { self.basis }
+    }
+
+    pub(crate) fn has(&self, basis: &Basis) -> bool {
+        self.basis.block == basis.block && self.basis_of(basis.compared) == *basis
+    }
+}
+
+/// The registers through one entry, as one user may see them.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub(crate) registers: &'a Registers,
+    pub(crate) through: u64,
+    pub(crate) user: &'a User,
+    pub(crate) periods: &'a [Closed],
+    /// The highest number that a break has had.
+    pub(crate) last_break: usize,
+}
+
+/// A break as it stands in one run.
+pub(crate) struct Seen<'a> {
+    pub id: BreakId,
+    pub of: &'a Break,
+    pub series: &'a Series,
+    pub run: &'a Run,
+    pub standing: Standing,
+}
+
+impl<'a> Reader<'a> {
+    /// The same, through an earlier entry.
+    pub fn through(self, entry: u64) -> Result<Self> {
+        require!(entry <= self.through, Unavailable, "this node has yet to see entry {entry} of the workpapers");
+        Ok(Self { through: entry, ..self })
+    }
+
+    pub(crate) fn period(&self, name: PeriodName) -> Result<&'a Closed> {
+        let found = self.periods.iter().find(|it| key(it.name) == key(name));
+        found.ok_or_else(|| Error::Invalid(format!("no period named {name} has been closed")))
+    }
+
+    /// A closed period takes over nothing that was said elsewhere.
+    pub(crate) fn as_shown(&self, standing: &Standing, run: &Run) -> Standing {
+        let is_of_period = standing.explained.is_some() && self.periods.iter().any(|it| it.has(&run.terms.basis));
+        if is_of_period && !standing.is_cleared { standing.only_of(&run.terms.basis) } else { standing.clone() }
+    }
+
+    /// In the runs of a period, or else in the last run that has compared it.
+    pub(crate) fn visible(&self, id: BreakId, period: Option<&Closed>) -> Option<Seen<'a>> {
+        let of = self.registers.breaks.get(&id)?;
+        let series = Some(&self.registers.series[of.series]).filter(|it| self.user.may_see(&it.fund))?;
+        let (standing, run) = match period {
+            Some(period) => of.of_basis(series, &period.basis_of(series.compared), self.through)?,
+            None => of.last(series, self.through).map(|(standing, run)| (self.as_shown(standing, run), run))?,
+        };
+        Some(Seen { id, of, series, run, standing })
+    }
+
+    pub(crate) fn find(&self, id: BreakId, period: Option<PeriodName>) -> Result<Seen<'a>> {
+        let Some(last) = self.visible(id, None) else {
+            self.registers.holes.check(|_| id.0 <= self.last_break && !self.registers.breaks.contains_key(&id))?;
+            return Err(Error::NotFound(format!("there is no break {id} that you may see")));
+        };
+        self.registers.holes.check_register(last.series.register)?;
+        let Some(name) = period else { return Ok(last) };
+        let absent = || Error::NotFound(format!("no run of the period {name} has found {id}"));
+        self.visible(id, Some(self.period(name)?)).ok_or_else(absent)
+    }
+}

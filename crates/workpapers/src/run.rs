@@ -1,0 +1,159 @@
+//! Tells which of a register's breaks a new run has found again. No line of the books decides that.
+
+use crate::entry::Outcome;
+use crate::registers::key;
+use crate::standing::{Break, Run, Series, Standing};
+use crate::{Act, Basis, BreakId, Compared, Finding, MAX_RUN_BREAKS, Reader, Result, Terms, require};
+use corvid::{Address, B256, Height, Millis, TokenId};
+use std::{cmp::Reverse, collections::BTreeMap};
+
+/// What a break is about. Several breaks of transactions may share it, such as two rows of one day with no hash.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Subject<'a> {
+    fund: &'a str,
+    token: Address,
+    token_id: Option<&'a TokenId>,
+    wallet: Option<Address>,
+    transaction: Option<(Anchor<'a>, &'a str)>,
+}
+
+/// The surest thing that ties a break to a transaction.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Anchor<'a> {
+    Movement(Height, Option<&'a B256>, Option<u32>),
+    Hash(&'a B256),
+    Row(std::result::Result<&'a str, Option<Millis>>, Option<&'a B256>),
+}
+
+impl<'a> Subject<'a> {
+    fn of(compared: Compared, it: &'a Finding) -> Self {
+        let anchor = match (it.block, it.tx_hash.as_deref()) {
+            (Some(block), hash) => Anchor::Movement(block, hash, it.event_index),
+            (None, Some(hash)) => Anchor::Hash(hash),
+            (None, None) => Anchor::Row(it.date.as_deref().ok_or(it.booked_ms), it.candidates.iter().min()),
+        };
+        let transaction = (compared == Compared::Transactions).then_some((anchor, &*it.kind));
+        Self { fund: &it.fund, token: it.token, token_id: it.token_id.as_deref(), wallet: it.wallet, transaction }
+    }
+}
+
+/// One of the register's breaks, before the new run.
+struct Known<'a> {
+    id: BreakId,
+    /// As it is listed, in the last run that compared it.
+    last: (&'a Standing, &'a Run),
+    is_passed: bool,
+    /// As it stands in the run that the new one follows, if that has found it.
+    followed: Option<(&'a Standing, &'a Run)>,
+}
+
+impl<'a> Known<'a> {
+    fn new(id: BreakId, of: &'a Break, series: &'a Series, basis: &Basis, followed: &'a Run) -> Self {
+        let (last, is_passed) = (of.last(series, u64::MAX).expect("it has been found"), of.is_passed(u64::MAX));
+        let run = match followed.terms.basis == *basis {
+            true => Some(followed),
+            false => of.last(series, followed.origin.entry).map(|(_, run)| run),
+        };
+        Self { id, last, is_passed, followed: run.and_then(|run| Some((of.found_in(run, u64::MAX)?, run))) }
+    }
+
+    fn finding(&self) -> &'a Finding {
+        &self.followed.unwrap_or(self.last).0.finding
+    }
+
+    /// `None` if that changes nothing.
+    fn found_as(&self, finding: &Finding) -> Option<Outcome> {
+        let Some((kept, run)) = self.followed.filter(|(it, _)| it.finding.difference == finding.difference) else {
+            return Some(Outcome::Opened(finding.clone()));
+        };
+        let is_same = !self.is_passed && self.last.0.version == kept.version && *self.last.0.finding == *finding;
+        (!is_same).then(|| Outcome::Kept(run.origin.entry, finding.clone()))
+    }
+
+    fn not_found(&self, terms: &Terms) -> Option<Outcome> {
+        match self.last {
+            (standing, _) if standing.is_cleared => None,
+            (standing, run) if would_find(terms, &standing.finding, &run.terms) => Some(Outcome::Cleared),
+            _ => (!self.is_passed).then_some(Outcome::Passed),
+        }
+    }
+}
+
+/// Whether a run under `terms` would find what one under `earlier` did, if the books still had it.
+fn would_find(terms: &Terms, finding: &Finding, earlier: &Terms) -> bool {
+    let [(first, last), (earlier_first, earlier_last)] =
+        [terms, earlier].map(|it| (it.basis.from_block.unwrap_or(0), it.basis.block));
+    let Some(booked) = &terms.booked_ms else { return earlier_last <= last };
+    let has_its_dates =
+        earlier.booked_ms.as_ref().is_some_and(|it| booked.contains(it.start()) && booked.contains(it.end()));
+    let sides =
+        [finding.block.map(|it| (first..=last).contains(&it)), finding.booked_ms.map(|it| booked.contains(&it))];
+    // Only the edge that a row and its movement lie across makes them a break.
+    let has_its_sides =
+        &*finding.kind != "wrong_period" && sides.contains(&Some(true)) && !sides.contains(&Some(false));
+    (first <= earlier_first && earlier_last <= last && has_its_dates) || has_its_sides
+}
+
+/// The run that one of `basis` follows: the last of that very basis, or else the nearest before it in the chain, or after.
+fn followed<'a>(series: &'a Series, basis: &Basis) -> Option<&'a Run> {
+    let nearness =
+        |other: &Basis| (other == basis, other.block <= basis.block, Reverse(other.block.abs_diff(basis.block)));
+    series.runs.iter().map(|run| &**run).max_by_key(|run| nearness(&run.terms.basis))
+}
+
+/// The register's breaks and the run's findings of one subject.
+#[derive(Default)]
+struct Group<'a> {
+    known: Vec<Known<'a>>,
+    found: Vec<&'a Finding>,
+}
+
+impl<'a> Group<'a> {
+    /// Pairs those with equal differences first, so that a break whose amount is unchanged keeps its ID. Leaves the others.
+    fn pair(&mut self, mut paired: impl FnMut(Known<'a>, &Finding)) {
+        // The last is taken first: one that stands in the run that is followed, and then the oldest.
+        let order = |it: &Known| Reverse((it.followed.is_none(), it.last.0.is_cleared, it.id));
+        self.known.sort_by_key(order);
+        self.found.sort_by_key(|it| (&it.difference.0, &it.books.0));
+        let mut by_amount = BTreeMap::<_, Vec<_>>::new();
+        self.known.drain(..).for_each(|it| by_amount.entry(&it.finding().difference.0).or_default().push(it));
+        self.found
+            .retain(|it| by_amount.get_mut(&it.difference.0).and_then(Vec::pop).map(|old| paired(old, it)).is_none());
+        self.known.extend(by_amount.into_values().flatten());
+        self.known.sort_by_key(order);
+        self.found.retain(|it| self.known.pop().map(|old| paired(old, it)).is_none());
+    }
+}
+
+impl Reader<'_> {
+    /// A run that has found just `findings` in the funds of its `terms`. The reader must have all entries.
+    pub fn save(&self, terms: Terms, findings: Vec<Finding>) -> Result<Act> {
+        let (count, basis) = (findings.len(), &terms.basis);
+        require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
+        let may_save = terms.funds.iter().all(|fund| self.user.may_see(fund));
+        require!(may_save, Forbidden, "the run is of a fund that you may not see");
+        assert!(findings.iter().all(|it| terms.funds.contains(&*it.fund)), "a break is of a fund that was compared");
+        self.registers.holes.check_register(terms.register)?;
+
+        let mut groups = BTreeMap::<Subject, Group>::new();
+        let register = self.registers.by_name.get(&key(terms.register));
+        let all = terms.funds.iter().filter_map(|fund| register?.series.get(&(basis.compared, fund.clone())));
+        for series in all.map(|&nth| &self.registers.series[nth]) {
+            let followed = followed(series, basis).expect("a series begins with a run");
+            for &id in &series.breaks {
+                let known = Known::new(id, &self.registers.breaks[&id], series, basis, followed);
+                groups.entry(Subject::of(basis.compared, known.finding())).or_default().known.push(known);
+            }
+        }
+        findings.iter().for_each(|it| groups.entry(Subject::of(basis.compared, it)).or_default().found.push(it));
+        let (mut outcomes, mut new_ids) = (Vec::new(), (self.last_break + 1..).map(BreakId));
+        for mut group in groups.into_values() {
+            group.pair(|known, finding| outcomes.extend(known.found_as(finding).map(|it| (known.id, it))));
+            outcomes.extend(group.known.iter().filter_map(|it| Some((it.id, it.not_found(&terms)?))));
+            outcomes
+                .extend(group.found.into_iter().zip(&mut new_ids).map(|(it, id)| (id, Outcome::Opened(it.clone()))));
+        }
+        outcomes.sort_by_cached_key(|(id, _)| *id);
+        Ok(Act::Run { terms: terms.into(), outcomes })
+    }
+}

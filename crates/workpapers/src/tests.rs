@@ -1,0 +1,414 @@
+use crate::entry::Entry;
+use crate::holes::Hole;
+use crate::*;
+use corvid::{Address, B256};
+use ledger::{PeriodName, Role, User};
+use reconciliation::Amount;
+use std::collections::BTreeSet;
+
+/// Registers whose entries have all been through their stored form.
+#[derive(Default)]
+struct Firm {
+    registers: Registers,
+    lines: Vec<Vec<u8>>,
+    periods: Vec<Closed>,
+    last_break: usize,
+}
+
+/// "oak's" sees only that fund.
+fn user(name: &str) -> User {
+    let funds = name.strip_suffix("'s").map(|fund| [fund.into()].into());
+    User { name: name.into(), role: Role::Analyst, funds, token_hash: B256::ZERO }
+}
+
+fn balance(fund: &str, token: u8, difference: i64) -> Finding {
+    let (token, difference) = (Address::repeat_byte(token), Amount(difference.into()));
+    Finding { fund: fund.into(), token, kind: "differs".into(), difference, ..Finding::default() }
+}
+
+/// A booked transaction with no hash.
+fn booked(date: &str, line: u32, amount: i64) -> Finding {
+    Finding { kind: "not_on_chain".into(), date: Some(date.into()), lines: vec![line], ..balance("oak", 1, amount) }
+}
+
+fn name(text: &str) -> PeriodName {
+    text.parse().unwrap()
+}
+
+fn names(funds: &[&str]) -> BTreeSet<String> {
+    funds.iter().map(|&fund| fund.into()).collect()
+}
+
+fn basis(first: u8, last: u8) -> Basis {
+    Basis {
+        block: last.into(),
+        block_hash: B256::repeat_byte(last),
+        compared: Compared::Transactions,
+        from_block: Some(first.into()),
+        cut_offs_ms: [None; 2],
+        funds_version: 1,
+        tokens_version: 1,
+        decoder_version: 0,
+    }
+}
+
+/// A block's time is its number.
+fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
+    Terms {
+        register: name("FY25"),
+        basis,
+        funds: names(funds),
+        booked_ms: basis.from_block.map(|first| first..=basis.block),
+        until_block: None,
+        is_final: true,
+        books_sha256: B256::ZERO,
+        policy: None,
+    }
+}
+
+fn terms(compared: Compared, funds: &[&str], block: u8) -> Terms {
+    let basis = basis(0, block);
+    terms_of(if compared == Compared::Balances { basis.of_balances() } else { basis }, funds)
+}
+
+fn unrecorded(block: u64, amount: i64) -> Finding {
+    Finding { kind: "unrecorded".into(), block: Some(block), ..balance("oak", 1, amount) }
+}
+
+fn named(id: usize, period: Option<&str>, version: Option<u64>) -> Named {
+    Named { id: BreakId(id), period: period.map(name), version }
+}
+
+fn in_short(rows: &[Row]) -> String {
+    let words = |row: &Row| format!("{} {} {:?}", row.id, row.finding.difference, row.state);
+    Vec::from_iter(rows.iter().map(words)).join(", ")
+}
+
+impl Firm {
+    fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
+        let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
+        read(Reader { registers, through, user: &user(name), periods, last_break: *last_break })
+    }
+
+    fn add(&mut self, by: &str, decide: impl FnOnce(Reader) -> Result<Act>) -> Result<()> {
+        let (act, change) = (self.read(by, decide)?, ledger::digest(&self.lines.len()));
+        let entry = Entry { change, request: change, by: by.into(), time: Default::default(), act };
+        self.lines.push(serde_json::to_vec(&entry).unwrap());
+        self.registers.apply(self.lines.len() as u64, serde_json::from_slice(self.lines.last().unwrap()).unwrap());
+        self.last_break = self.last_break.max(self.registers.breaks.keys().last().map_or(0, |id| id.0));
+        Ok(())
+    }
+
+    /// Reads all entries again, apart from this one.
+    fn lose(&mut self, lost: u64, given_up_by: Option<u64>) {
+        self.registers = Registers::default();
+        for (number, line) in (1..).zip(&self.lines) {
+            let entry: Entry = serde_json::from_slice(line).unwrap();
+            let hole = Hole { before: lost - 1, last: lost, topics: entry.act.topics(), given_up_by };
+            if number == lost { self.registers.holes.0.push(hole) } else { self.registers.apply(number, entry) }
+        }
+    }
+
+    fn close(&mut self, period: &str, basis: Basis) {
+        self.periods.push(Closed { name: name(period), basis });
+    }
+
+    fn package(&self, period: &str) -> String {
+        in_short(&self.read("ann", |it| it.schedule(name(period), &names(&["oak"]))).unwrap().breaks)
+    }
+
+    fn sign_off_in(&mut self, period: &str, id: usize) {
+        let explanation = Explanation { note: period.into(), ..Explanation::default() };
+        self.add("ann", |it| it.explain(named(id, Some(period), None), explanation)).unwrap();
+        self.add("bob", |it| it.approve(named(id, Some(period), None))).unwrap();
+    }
+
+    fn save(&mut self, terms: Terms, findings: &[Finding]) {
+        self.add("ann", |it| it.save(terms, findings.into())).unwrap();
+    }
+
+    fn balances(&mut self, block: u8, findings: &[Finding]) {
+        self.save(terms(Compared::Balances, &["oak", "elm"], block), findings);
+    }
+
+    fn explain(&mut self, by: &str, id: usize) -> Result<()> {
+        self.add(by, |it| it.explain(named(id, None, None), Explanation { note: by.into(), ..Explanation::default() }))
+    }
+
+    fn approve(&mut self, by: &str, id: usize, version: Option<u64>) -> Result<()> {
+        self.add(by, |it| it.approve(named(id, None, version)))
+    }
+
+    fn sign_off(&mut self, id: usize) {
+        self.explain("ann", id).and_then(|()| self.approve("bob", id, None)).unwrap();
+    }
+
+    fn page(&self, name: &str, filter: Filter, cursor: Option<&str>, limit: usize) -> Result<Page> {
+        self.read(name, |it| it.page("fy25".parse().unwrap(), filter, cursor.map(|it| it.parse().unwrap()), limit))
+    }
+
+    fn list(&self, is_new: bool) -> String {
+        in_short(&self.page("ann", Filter { is_new, ..Filter::default() }, None, 100).unwrap().breaks)
+    }
+}
+
+#[test]
+fn a_break_keeps_its_sign_off_until_its_difference_changes_or_it_goes() {
+    let mut firm = Firm::default();
+    firm.balances(1, &[balance("oak", 1, 10), balance("oak", 2, 20), balance("oak", 3, 30)]);
+    (1..=3).for_each(|id| firm.sign_off(id));
+    let moved = Finding { chain: Amount(5.into()), books: Amount(15.into()), ..balance("oak", 1, 10) };
+    firm.balances(2, &[balance("elm", 1, 40), balance("oak", 2, 21), moved.clone()]);
+    assert_eq!(firm.list(false), "B-1 10 Approved, B-2 21 Open, B-3 30 Cleared, B-4 40 Open");
+    assert_eq!(firm.list(true), "B-2 21 Open, B-4 40 Open");
+    let [kept, reopened] = [1, 2].map(|id| firm.read("ann", |it| it.row(BreakId(id), None)).unwrap());
+    assert_eq!((kept.finding, kept.version, reopened.note, reopened.approved_by), (moved, 3, None, None));
+
+    // Neither the old amount nor a return brings an approval back.
+    firm.balances(3, &[balance("oak", 2, 20), balance("oak", 3, 30)]);
+    assert_eq!(firm.list(false), "B-1 10 Cleared, B-2 20 Open, B-3 30 Open, B-4 40 Cleared");
+    let saved = firm.read("ann", |it| it.saved("FY25".parse().unwrap())).unwrap().1;
+    assert_eq!(saved, Saved { added: 0, reopened: 2, cleared: 2 });
+}
+
+#[test]
+fn rows_of_one_day_keep_their_ids_in_any_order() {
+    let (mut firm, of_oak) = (Firm::default(), || terms(Compared::Transactions, &["oak"], 1));
+    firm.save(of_oak(), &[booked("05-01", 2, 7), booked("05-01", 3, 9), booked("05-01", 4, 9), booked("05-02", 5, 7)]);
+    (1..=4).for_each(|id| firm.sign_off(id));
+    firm.save(of_oak(), &[booked("05-02", 2, 7), booked("05-01", 3, 9), booked("05-01", 4, 7), booked("05-01", 5, 9)]);
+    assert_eq!(firm.list(false), "B-1 7 Approved, B-2 9 Approved, B-3 9 Approved, B-4 7 Approved");
+    firm.save(of_oak(), &[booked("05-01", 2, 1), booked("05-01", 3, 9), booked("05-03", 4, 7)]);
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 9 Approved, B-3 9 Cleared, B-4 7 Cleared, B-5 7 Open");
+}
+
+#[test]
+fn a_run_clears_nothing_that_it_did_not_compare() {
+    let mut firm = Firm::default();
+    firm.balances(1, &[balance("elm", 1, 1), balance("oak", 1, 2)]);
+    firm.save(terms(Compared::Transactions, &["oak", "elm"], 1), &[]);
+    firm.save(terms(Compared::Balances, &["oak"], 1), &[]);
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 2 Cleared");
+}
+
+#[test]
+fn only_another_person_approves_and_only_what_they_read() {
+    let mut firm = Firm::default();
+    firm.balances(1, &[balance("oak", 1, 1)]);
+    assert!(matches!(firm.approve("bob", 1, None), Err(Error::Conflict(_))));
+    firm.explain("ann", 1).unwrap();
+    assert!(matches!(firm.approve("ANN", 1, None), Err(Error::Forbidden(_))));
+    firm.explain("ann", 1).unwrap();
+    assert!(matches!(firm.approve("bob", 1, Some(2)), Err(Error::Conflict(_))));
+    firm.approve("bob", 1, Some(3)).unwrap();
+    assert!(matches!(firm.approve("cy", 1, None), Err(Error::Conflict(_))));
+    firm.explain("bob", 1).unwrap();
+    assert_eq!(firm.list(false), "B-1 1 Explained");
+    firm.balances(1, &[]);
+    assert!(matches!(firm.approve("ann", 1, None), Err(Error::Conflict(_))));
+    let steps = Vec::from_iter(firm.read("ann", |it| it.history(BreakId(1))).unwrap().iter().map(|it| it.step));
+    assert_eq!(steps, ["found", "explained", "explained", "approved", "explained", "cleared"]);
+}
+
+#[test]
+fn a_limited_user_learns_nothing_of_other_funds() {
+    let mut firm = Firm::default();
+    firm.balances(1, &[balance("elm", 1, 1), balance("oak", 1, 2)]);
+    firm.close("Q1", basis(0, 1));
+    firm.save(terms(Compared::Balances, &["elm"], 2), &[balance("elm", 1, 3)]);
+    let page = firm.page("oak's", Filter { is_new: true, ..Filter::default() }, None, 9).unwrap();
+    assert_eq!((in_short(&page.breaks).as_str(), page.last_run.basis.block), ("B-2 2 Open", 1));
+    let registers = firm.read("oak's", |it| it.registers()).unwrap();
+    assert_eq!((registers[0].runs, registers[0].open), (1, 1));
+    let rows = firm.read("oak's", |it| Vec::from_iter(it.rows(None, Some(name("Q1"))).unwrap()));
+    assert_eq!(in_short(&rows), "B-2 2 Open");
+    assert!(matches!(firm.explain("oak's", 1), Err(Error::NotFound(_))));
+    assert!(matches!(firm.page("yew's", Filter::default(), None, 9), Err(Error::NotFound(_))));
+    let of_elm = terms(Compared::Balances, &["elm"], 3);
+    assert!(matches!(firm.add("oak's", |it| it.save(of_elm, Vec::new())), Err(Error::Forbidden(_))));
+}
+
+#[test]
+fn later_pages_have_the_entries_of_the_first() {
+    let (mut firm, open) = (Firm::default(), Filter { state: Some(State::Open), ..Filter::default() });
+    firm.balances(1, &[1, 2, 3].map(|token| balance("oak", token, 1)));
+    let next = firm.page("ann", open, None, 2).unwrap().next;
+    firm.balances(2, &[balance("oak", 4, 1)]);
+    let second = firm.page("ann", open, next.as_deref(), 2).unwrap();
+    assert_eq!((in_short(&second.breaks).as_str(), second.next), ("B-3 1 Open", None));
+}
+
+#[test]
+fn a_package_has_the_breaks_of_its_own_runs_whatever_others_find_and_whatever_is_said_there() {
+    let mut firm = Firm::default();
+    firm.close("FY", basis(0, 1));
+    firm.balances(1, &[1, 2, 3, 4].map(|token| balance("oak", token, 1)));
+    firm.balances(1, &[1, 2, 3].map(|token| balance("oak", token, 1)));
+    firm.sign_off(3);
+    firm.balances(2, &[balance("oak", 1, 1), balance("oak", 2, 5), balance("oak", 5, 1)]);
+    (1..=2).for_each(|id| firm.sign_off(id));
+    assert_eq!(firm.package("FY"), "B-1 1 Open, B-2 1 Open, B-3 1 Approved, B-4 1 Cleared");
+    firm.sign_off_in("FY", 2);
+    let nightly = "B-1 1 Approved, B-2 5 Approved, B-3 1 Cleared, B-4 1 Cleared, B-5 1 Open";
+    assert_eq!(firm.list(false), nightly);
+
+    // Neither undoes the other's sign-off, and the night's old breaks are not new.
+    firm.balances(1, &[1, 2, 3].map(|token| balance("oak", token, 1)));
+    assert_eq!(firm.package("FY"), "B-1 1 Open, B-2 1 Approved, B-3 1 Approved, B-4 1 Cleared");
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 1 Approved, B-3 1 Approved, B-4 1 Cleared, B-5 1 Open");
+    firm.balances(3, &[balance("oak", 1, 1), balance("oak", 2, 5), balance("oak", 5, 1)]);
+    assert_eq!((firm.list(false), firm.list(true)), (nightly.into(), String::new()));
+    let of_yew = firm.read("ann", |it| it.schedule(name("FY"), &names(&["yew"]))).unwrap();
+    assert_eq!((of_yew.runs.len(), of_yew.left_out), (0, vec!["yew".into()]));
+}
+
+#[test]
+fn a_period_takes_over_no_sign_off_even_if_it_is_closed_after_its_run() {
+    let mut firm = Firm::default();
+    firm.balances(1, &[balance("oak", 1, 1), balance("oak", 2, 2)]);
+    (1..=2).for_each(|id| firm.sign_off(id));
+    firm.balances(2, &[balance("oak", 1, 1), balance("oak", 2, 2)]);
+    firm.sign_off(2);
+    firm.close("FY", basis(0, 2));
+    assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 Open, B-2 2 Approved"; 2]);
+    assert!(matches!(firm.approve("cy", 1, None), Err(Error::Conflict(why)) if why.contains("no explanation")));
+}
+
+#[test]
+fn other_versions_blocks_or_cut_offs_are_another_basis() {
+    let year = basis(0, 9);
+    let others = [
+        Basis { funds_version: 2, ..year },
+        Basis { tokens_version: 2, ..year },
+        Basis { decoder_version: 2, ..year },
+        Basis { block_hash: B256::ZERO, ..year },
+        Basis { cut_offs_ms: [None, Some(9)], ..year },
+        basis(3, 9),
+    ];
+    for other in others {
+        let mut firm = Firm::default();
+        firm.close("FY", year);
+        firm.close("other", other);
+        firm.save(terms_of(year, &["oak"]), &[unrecorded(5, 1)]);
+        firm.save(terms_of(other, &["oak"]), &[unrecorded(6, 2)]);
+        assert_eq!([firm.package("FY"), firm.package("other")], ["B-1 1 Open", "B-2 2 Open"]);
+    }
+}
+
+#[test]
+fn a_run_of_transactions_clears_only_what_lies_within_it() {
+    let (mut firm, row) =
+        (Firm::default(), |ms, amount| Finding { booked_ms: Some(ms), date: None, ..booked("", 1, amount) });
+    let edge = Finding { kind: "wrong_period".into(), booked_ms: Some(5), ..unrecorded(6, 5) };
+    firm.save(terms_of(basis(0, 5), &["oak"]), &[unrecorded(1, 1), unrecorded(4, 2), edge, row(1, 3), row(4, 4)]);
+    firm.save(terms_of(basis(3, 9), &["oak"]), &[row(8, 3)]);
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 2 Cleared, B-3 5 Open, B-4 3 Open, B-5 4 Cleared, B-6 3 Open");
+    firm.sign_off(1);
+    firm.save(terms_of(basis(0, 10), &["oak"]), &[unrecorded(1, 1)]);
+    let all = "B-1 1 Approved, B-2 2 Cleared, B-3 5 Cleared, B-4 3 Cleared, B-5 4 Cleared, B-6 3 Cleared";
+    assert_eq!((firm.list(false), firm.list(true)), (all.into(), String::new()));
+}
+
+#[test]
+fn the_new_breaks_of_a_fund_are_those_of_its_own_last_run() {
+    let mut firm = Firm::default();
+    firm.save(terms(Compared::Balances, &["oak"], 1), &[balance("oak", 1, 1)]);
+    firm.save(terms(Compared::Balances, &["elm"], 1), &[]);
+    let new = |fund| firm.page("ann", Filter { is_new: true, fund: Some(fund), ..Filter::default() }, None, 9);
+    assert_eq!(in_short(&new("oak").unwrap().breaks), "B-1 1 Open");
+    assert!(matches!(new("yew"), Err(Error::NotFound(_))));
+}
+
+#[test]
+fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() {
+    let (mut firm, of_elm) =
+        (Firm::default(), || Terms { register: name("elm"), ..terms(Compared::Balances, &["elm"], 2) });
+    (1..=3).for_each(|block| firm.close(&format!("Q{block}"), basis(0, block)));
+    let of_oak = |block| terms(Compared::Balances, &["oak"], block);
+    firm.save(of_oak(1), &[balance("oak", 1, 1)]);
+    firm.save(of_oak(2), &[balance("oak", 2, 2)]);
+    firm.save(of_elm(), &[balance("elm", 1, 3)]);
+    firm.save(of_oak(3), &[balance("oak", 2, 2)]);
+    firm.sign_off(2);
+    firm.lose(2, None);
+    let schedule = |firm: &Firm, period, fund| firm.read("ann", |it| it.schedule(name(period), &names(&[fund])));
+    assert!(["Q2", "Q3"].iter().all(|it| matches!(schedule(&firm, it, "oak"), Err(Error::Unavailable(_)))));
+    assert_eq!(
+        [firm.package("Q1"), in_short(&schedule(&firm, "Q2", "elm").unwrap().breaks)],
+        ["B-1 1 Open", "B-3 3 Open"]
+    );
+    assert!([1, 2].iter().all(|&id| matches!(firm.explain("ann", id), Err(Error::Unavailable(_)))));
+    assert!(matches!(firm.add("ann", |it| it.save(of_oak(3), Vec::new())), Err(Error::Unavailable(_))));
+    assert!(
+        firm.read("ann", |it| it.rows(None, None).is_err()) && firm.read("elm's", |it| it.rows(None, None).is_ok())
+    );
+    firm.sign_off(3);
+
+    firm.add("admin", |_| Ok(Act::GiveUp(vec![1]))).unwrap();
+    firm.lose(2, Some(firm.lines.len() as u64));
+    firm.save(of_oak(2), &[balance("oak", 2, 2)]);
+    let after = schedule(&firm, "Q2", "oak").unwrap();
+    assert_eq!((in_short(&after.breaks), after.given_up), ("B-4 2 Open".into(), vec![(2, 2)]));
+}
+
+/// Each period is compared with a firm that has done only what was done in that period.
+#[test]
+fn nothing_that_is_done_elsewhere_changes_a_package() {
+    use rand::prelude::*;
+    let all = [basis(0, 4), basis(5, 9), basis(0, 9), Basis { funds_version: 2, ..basis(0, 9) }];
+    let words = |firm: &Firm, period: &str| {
+        let rows = firm.read("ann", |it| it.schedule(name(period), &names(&["oak"]))).unwrap().breaks;
+        let standing = rows.into_iter().filter(|it| it.state != State::Cleared);
+        let mut rows =
+            Vec::from_iter(standing.map(|it| (it.finding.block, it.finding.difference.0, it.state, it.note, it.id)));
+        rows.sort();
+        rows
+    };
+    for seed in 0..200 {
+        let (random, mut firms) = (&mut StdRng::seed_from_u64(seed), <[Firm; 5]>::default());
+        firms.iter_mut().for_each(|firm| (0..4).for_each(|nth| firm.close(&format!("P{nth}"), all[nth])));
+        for step in 0..40 {
+            let nth = random.random_range(0..6);
+            let (period, basis) =
+                (format!("P{nth}"), all.get(nth).copied().unwrap_or(basis(random.random_range(0..5), 10 + step)));
+            let blocks = (basis.from_block.unwrap()..=basis.block.min(9)).step_by(2);
+            let found = Vec::from_iter(blocks.filter_map(|it| {
+                Some(unrecorded(it, random.random_range(0..3))).filter(|it| !it.difference.is_zero())
+            }));
+            let (act, place) = (random.random_range(0..3), random.random_range(0..3));
+            for firm in [nth, 4].into_iter().skip(usize::from(nth > 3)) {
+                let firm = &mut firms[firm];
+                let period = Some(&*period).filter(|_| nth < 4);
+                let id = match period {
+                    Some(period) => words(firm, period).get(place).map(|it| it.4.0),
+                    None => firm
+                        .read("ann", |it| it.rows(None, None).unwrap().filter(|it| it.period.is_none()).nth(place))
+                        .map(|it| it.id.0),
+                };
+                let explanation = Explanation { note: step.to_string(), ..Explanation::default() };
+                match (act, id) {
+                    (0, Some(id)) => drop(firm.add("ann", |it| it.explain(named(id, period, None), explanation))),
+                    (1, Some(id)) => drop(firm.add("bob", |it| it.approve(named(id, period, None)))),
+                    (2, _) => firm.save(terms_of(basis, &["oak"]), &found),
+                    _ => {}
+                }
+            }
+            for nth in 0..4 {
+                let without_ids = |firm| {
+                    Vec::from_iter(words(firm, &format!("P{nth}")).into_iter().map(|it| (it.0, it.1, it.2, it.3)))
+                };
+                assert_eq!(without_ids(&firms[4]), without_ids(&firms[nth]), "seed {seed}, step {step}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_stored_form_of_entries_is_read() {
+    let mut firm =
+        Firm { lines: include_str!("tests/entries.jsonl").lines().map(Into::into).collect(), ..Firm::default() };
+    firm.lose(u64::MAX, None);
+    let row = firm.read("ann", |it| it.row(BreakId(1), None)).unwrap();
+    assert_eq!((row.explained_by.unwrap(), row.approved_by.unwrap()), ("ann".into(), "bob".into()));
+    assert_eq!((row.events[0].to_string(), &*row.files[0].name, row.run_block), ("167/0/2".into(), "advice.pdf", 300));
+}
