@@ -9,6 +9,7 @@ use super::{Archived, Setback, until_setback};
 use crate::chunks::Sums;
 use crate::disk::{Batch, Disk, Stored};
 use crate::node::Local;
+use crate::owners::are_files_unsettled;
 use crate::placement::{homes, names, stores_by_draw};
 use crate::repair::GRACE;
 use crate::{Chore, Priority, StoreError, blocking};
@@ -189,8 +190,11 @@ impl Planner {
             let own = self.ranked(&kinds, self.evictable());
             return Plan::Evict(round(own.into_iter().map(|(_, file)| file), held - level(EASED)));
         }
-        let lacking = self.ranked(&kinds, absent.chain(self.in_one_other_zone(&kinds)));
-        let own = self.ranked(&kinds, self.evictable().take_while(|_| !lacking.is_empty()));
+        let lacking = match are_files_unsettled(&self.view) {
+            true => self.ranked(&kinds, absent.filter(|file| kinds.is_index(file.id))),
+            false => self.ranked(&kinds, absent.chain(self.in_one_other_zone(&kinds))),
+        };
+        let own = self.ranked(&kinds, self.evictable().take_while(|_| !lacking.is_empty() || !uncached.is_empty()));
         // The files of a lower class will give way.
         let mut by_class = BTreeMap::<Class, u64>::new();
         own.iter().for_each(|(worth, file)| *by_class.entry(worth.class).or_default() += file.bytes);
@@ -210,9 +214,9 @@ impl Planner {
 
     /// The files that a copy here would keep on the stores through the loss of any zone.
     ///
-    /// They wait for backfill. Events get a second copy only if all would fit, and not for a holder that may come back.
+    /// Events get a second copy only if all would fit, and not for a holder that may come back.
     fn in_one_other_zone<'a>(&'a self, kinds: &'a Kinds<'_>) -> impl Iterator<Item = &'a File> {
-        let here = self.view.nodes.get(&self.node).filter(|_| self.view.log.fresh_ranges().next().is_none());
+        let here = self.view.nodes.get(&self.node);
         let files = here.into_iter().flat_map(|here| self.view.files.all().values().map(move |file| (here, file)));
         let is_needed = |&(here, file): &(&Node, &File)| {
             let is_whole = || self.fits_twice && file.copies_up(&self.view.nodes) == file.copies.len();

@@ -142,7 +142,7 @@ impl RepairPlanner {
         }
         self.awaited.note_progress(now);
         steps.extend(self.stand_in(state, now));
-        let is_backfilling = state.log.pending.values().any(|pending| !pending.faulty)
+        let is_backfilling = crate::owners::are_files_unsettled(state)
             || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)));
         if is_backfilling || steps.iter().any(|step| !step.add.is_empty()) {
             self.busy_at = Some(now);
