@@ -85,10 +85,11 @@ pub struct AccountsWork {
     pub measured: Vec<Measured>,
 }
 
-/// The first facts about emitters that a family's runs list for all blocks below `end`, each once.
+/// The first facts about emitters that a family's runs list for some blocks, each once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EmitterTable {
-    pub end: Height,
+    /// In order, and not touching.
+    pub cover: Vec<Span>,
     pub facts: u64,
     pub files: Vec<FileId>,
     /// Of the runs that it was made from.
@@ -254,7 +255,7 @@ impl State {
         if table.generation != self.index_generation || !self.is_indexed(family) {
             return Err(Refusal::Taken);
         }
-        require!(table.end <= self.log.frontier, "block {} is not settled", self.log.frontier);
+        require!(table.cover.iter().all(|span| span.end <= self.log.frontier), "its blocks are not settled");
         Ok(self.accounts.1.insert(family, table).map_or(Vec::new(), |earlier| earlier.files))
     }
 

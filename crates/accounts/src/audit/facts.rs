@@ -81,7 +81,9 @@ impl Auditor {
             unlisted.extend(more);
         }
         if let Some(table) = table::readable(view, events.family) {
-            let (listed, shown, end) = (self.table_facts(view, table).await?, shown.clone(), table.end);
+            // Beyond a hole, a fact may be left out for an earlier one in that hole.
+            let end = table.cover.first().filter(|it| it.start == 0).map_or(0, |it| it.end);
+            let (listed, shown) = (self.table_facts(view, table).await?, shown.clone());
             let has_all = move || {
                 shown.bears_out(&listed, span) && shown.firsts().all(|it| it.block() >= end || implies(&listed, it))
             };

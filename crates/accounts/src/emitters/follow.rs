@@ -7,7 +7,6 @@ use corvid::{CHECKPOINT_INTERVAL, Span};
 use futures::{FutureExt, future};
 use ledger::{State, View};
 use locator::Spans;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +19,12 @@ const TABLE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Of settled blocks, it reads the events of no more than these last ones. Earlier holes are backfill's.
 const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
+
+/// Whether runs of history are still to come.
+fn is_filling(view: &State, family: Family) -> bool {
+    let history = Span::new(0, view.log.history_end.min(view.log.frontier));
+    runs::is_backfilling(view) || view.accounts.of(family).uncovered(history).next().is_some()
+}
 
 impl Parts {
     /// On a node that takes questions, reads new runs and the tip's segments as soon as they are listed, so that no
@@ -40,19 +45,19 @@ impl Parts {
         }
     }
 
-    /// Whether a table is about to spare this node the runs that it has not read.
-    pub(super) fn awaits_table(&self, view: &State, family: Family) -> bool {
+    /// Whether another node is writing a table, for runs that cost at least so many `times` what is worth one.
+    pub(super) fn awaits_table(&self, view: &State, family: Family, times: u64) -> bool {
         table::families(view).any(|it| it == family)
             && table::writer(view, family).is_some_and(|writer| writer != self.remote.here())
-            && table::is_due(view, family, self.emitters.least_table_cost)
+            && table::is_behind(view, family, self.emitters.least_table_cost.saturating_mul(times))
     }
 
     async fn catch_up(&self, view: &View) -> Result<(), ReadError> {
         let settled = Span::new(0, view.log.frontier);
         let learn = async |family| {
             let known = self.emitters.known(view, family);
-            // A backfill's runs list each fact many times over. Until a node is asked, it leaves them to the table's writer.
-            if !known.is_asked.load(Relaxed) && (runs::is_backfilling(view) || self.awaits_table(view, family)) {
+            // A backfill's runs list each fact many times over, so they are left to the table's writer.
+            if is_filling(view, family) || self.awaits_table(view, family, 1) {
                 return Vec::new();
             }
             self.learn_from_runs(view.clone(), family, &known, settled, Vec::new()).await.1
@@ -93,14 +98,13 @@ impl Parts {
         if !table::is_due(view, family, self.emitters.least_table_cost) {
             return Ok(());
         }
-        let (known, end) = (self.emitters.known(view, family), table::indexed_end(view, family));
+        let (known, settled) = (self.emitters.known(view, family), Span::new(0, view.log.frontier));
         let due_since = *known.table_due_since.lock().get_or_insert_with(Instant::now);
-        self.learn_from_runs(view.clone(), family, &known, Span::new(0, end), Vec::new()).await;
-        if !known.unread(&Spans(vec![Span::new(0, end)])).0.is_empty() {
+        self.learn_from_runs(view.clone(), family, &known, settled, Vec::new()).await;
+        if !known.unread(&table::indexed(view, family, settled)).0.is_empty() {
             return Err(unavailable("a run was not read"));
         }
-        let is_last = !runs::is_backfilling(view) && end >= view.log.history_end.min(view.log.frontier);
-        if is_last || due_since.elapsed() >= TABLE_INTERVAL {
+        if !is_filling(view, family) || due_since.elapsed() >= TABLE_INTERVAL {
             self.write_table(view, family, &known).await?;
             known.table_due_since.lock().take();
         }

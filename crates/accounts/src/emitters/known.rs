@@ -38,8 +38,11 @@ const RUNS_PER_VIEW: usize = 32;
 const FEW_FACTS: usize = 2048;
 
 /// How long a node's first questions wait for a table that is being written, and how often they look.
-const TABLE_PATIENCE: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const TABLE_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A writer that has stored no table for this long is no longer waited for.
+const WRITER_PATIENCE: Duration = Duration::from_secs(120);
 
 /// The last segment's events tell one branch from another.
 type Branch = (Family, IndexGeneration, Span, FileId);
@@ -76,7 +79,9 @@ pub(super) struct Known {
     /// The files that it has of other runs, or of a table. One that fails in part is taken up from there.
     pub files_read: Mutex<BTreeSet<FileId>>,
     /// Whether a question has needed it.
-    pub is_asked: AtomicBool,
+    is_asked: AtomicBool,
+    /// The first file of the table whose successor questions are waiting for, and since when.
+    awaited: Mutex<Option<(Option<FileId>, Instant)>>,
     /// On the writer of the table.
     pub table_due_since: Mutex<Option<Instant>>,
     /// Each is held by whoever reads from that kind of source, so that the others wait and then find the blocks read.
@@ -212,18 +217,9 @@ impl Parts {
         known: &Arc<Known>,
         span: Span,
     ) -> Result<(), ReadError> {
-        let deadline = Instant::now() + TABLE_PATIENCE;
-        while !known.is_asked.load(Relaxed)
-            && Instant::now() < deadline
-            && patience::move_on(&self.remote, &mut view, span)
-            && !runs::is_backfilling(&view)
-            && self.awaits_table(&view, family)
-        {
-            sleep(POLL_INTERVAL).await;
-        }
-        known.is_asked.store(true, Relaxed);
         let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
+            patience.within(self.wait_for_table(&mut view, family, known, span)).await?;
             let (this, table) = (self.clone(), known.clone());
             let from_runs = async move { Ok(this.learn_from_runs(view, family, &table, span, unreadable).await) };
             (view, unreadable) = patience.outliving(from_runs).await?;
@@ -255,6 +251,33 @@ impl Parts {
                 async move { (this.learn_by_scan(&view, family, &known, &known.unread(&large), class).await, turn).0 };
             return patience.outliving(scan).await;
         }
+    }
+
+    /// It waits for as long as the runs beyond the table are prohibitive, unless its writer gets nowhere. A node's first
+    /// questions also wait briefly for the table that ends a backfill.
+    async fn wait_for_table(&self, view: &mut View, family: Family, known: &Known, span: Span) {
+        let began = Instant::now();
+        while patience::move_on(&self.remote, view, span) {
+            let is_first = !known.is_asked.load(Relaxed) && began.elapsed() < TABLE_PATIENCE;
+            let times = if is_first && !runs::is_backfilling(view) { 1 } else { table::PROHIBITIVE };
+            let needed = || table::beyond(view, family, &known.unread(&table::indexed(view, family, span)));
+            let slight = self.emitters.least_table_cost.saturating_mul(times.min(table::SLIGHT));
+            if !self.awaits_table(view, family, times) || !table::costs_over(view, family, &needed(), slight) {
+                *known.awaited.lock() = None;
+                break;
+            }
+            let last = view.accounts.emitters(family).and_then(|table| table.files.first().copied());
+            let since = {
+                let awaited = &mut *known.awaited.lock();
+                awaited.take_if(|(table, _)| *table != last);
+                awaited.get_or_insert((last, Instant::now())).1
+            };
+            if since.elapsed() > WRITER_PATIENCE {
+                break;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        known.is_asked.store(true, Relaxed);
     }
 
     /// Reads the table or the runs that have blocks of `span` which are not known. Gives the first files of those that failed.

@@ -337,7 +337,7 @@ async fn with_tables() -> World {
     let world = World::new(6, ReadConfig { least_table_cost: 0, ..ReadConfig::default() }).await;
     world.index(&[windows(0, 1), windows(3, 6)], 2, None).await;
     world.index(&[windows(1, 3)], 1, None).await;
-    world.until_tables_reach(384).await;
+    world.until_tables_cover(&[windows(0, 6)]).await;
     world
 }
 
@@ -353,7 +353,7 @@ async fn a_node_that_starts_takes_the_emitters_from_their_table_and_only_later_o
     }
     world.backfill(2).await;
     world.index(&[windows(6, 8)], 2, None).await;
-    world.until_tables_reach(512).await;
+    world.until_tables_cover(&[windows(0, 8)]).await;
     for reader in world.readers() {
         world.check_emitted(reader, &world.view(), FIRST, 511).await.unwrap();
     }
@@ -372,4 +372,28 @@ async fn the_runs_stand_in_for_a_lost_table_of_emitters_and_it_is_written_again(
     while table(&world.view()) == table(&view) {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_leaves_many_runs_to_the_writer_of_the_table() {
+    let world = World::new(6, ReadConfig { least_table_cost: 0, patience: MOMENT, ..ReadConfig::default() }).await;
+    let stalled = world.store.gate.write().await;
+    world.index(&[windows(0, 2)], 2, None).await;
+    // It holds up the writer, and the question does not need it.
+    let later = world.index(&[windows(3, 6)], 2, None).await;
+    world.store.stuck.lock().insert(later);
+    drop(stalled);
+    for _ in 0..5 {
+        let asked = world.forgetful.emitted(&world.view(), FIRST, 127).await;
+        assert_eq!(asked.err(), Some(ReadError::NotReady(windows(0, 2))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_of_emitters_takes_the_runs_beyond_a_hole_too() {
+    let mut world = World::new(2, ReadConfig { least_table_cost: 0, ..ReadConfig::default() }).await;
+    world.backfill(4).await;
+    world.index(&[windows(0, 2), windows(3, 6)], 2, None).await;
+    world.until_tables_cover(&[windows(0, 2), windows(3, 6)]).await;
+    world.check(&world.view(), FIRST, windows(0, 6)).await;
 }

@@ -157,9 +157,11 @@ impl World {
         [&self.holder, &self.forgetful, &self.follower]
     }
 
-    pub async fn until_tables_reach(&self, end: Height) {
-        let reaches = |family| self.view().accounts.emitters(family).is_some_and(|table| table.end == end);
+    pub async fn until_tables_cover(&self, cover: &[Span]) {
+        let reaches = |family| self.view().accounts.emitters(family).is_some_and(|table| table.cover == cover);
+        let deadline = std::time::Instant::now() + crate::HUNG;
         while !self.view().families().into_keys().all(reaches) {
+            assert!(std::time::Instant::now() < deadline, "no table came to cover {cover:?}");
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }

@@ -199,8 +199,8 @@ async fn check_finds_a_table_of_emitters_that_lacks_facts_although_the_runs_have
     trial.plant(|_| {}).await;
     let ledger = trial.rig.ledger.clone() as Arc<dyn Ledger>;
     let grant = Grant::acquire(&ledger, Some(Task::Emitters(Family::Balances))).await.unwrap();
-    let (end, generation) = (trial.victim().end, trial.view().index_generation);
-    let table = ledger::accounts::EmitterTable { end, facts: 0, files: Vec::new(), generation };
+    let (cover, generation) = (vec![Span::new(0, trial.victim().end)], trial.view().index_generation);
+    let table = ledger::accounts::EmitterTable { cover, facts: 0, files: Vec::new(), generation };
     grant.commit(Vec::new(), Work::Emitters(table)).await.unwrap();
     let findings = trial.check().await.findings;
     assert!(!findings.is_empty() && findings.iter().all(|it| it.cause == AuditError::Emitters(it.blocks).to_string()));

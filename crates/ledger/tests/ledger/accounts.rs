@@ -213,10 +213,12 @@ fn a_table_of_emitters_replaces_the_last_and_outlasts_no_discard() {
     let mut fixture = stored();
     let write = |fixture: &mut Fixture, end, generation| {
         let (holder, generation) = (fixture.acquire(Task::Emitters(BALANCES)), IndexGeneration(generation));
-        fixture.commit(&holder, Work::Emitters(EmitterTable { end, facts: 1, files: vec![holder.name()], generation }))
+        let table = EmitterTable { cover: vec![span(0, end)], facts: 1, files: vec![holder.name()], generation };
+        fixture.commit(&holder, Work::Emitters(table))
     };
     let files = fixture.state.files.all().len();
-    let listed = |it: &Fixture| (it.state.accounts.emitters(BALANCES).map(|it| it.end), it.state.files.all().len());
+    let listed =
+        |it: &Fixture| (it.state.accounts.emitters(BALANCES).map(|it| it.cover[0].end), it.state.files.all().len());
     for end in [64, 128] {
         write(&mut fixture, end, 0).unwrap();
         assert_eq!(listed(&fixture), (Some(end), files + 1));
