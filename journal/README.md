@@ -187,6 +187,7 @@ found it, its cause, the fix and the wrong guesses.
 - [peers](peers.md): against cryo and Envio
 - [figures-of-0.3.0](figures-of-0.3.0.md): 400 machines, a flood, and ClickHouse
 - [contradictions-in-the-manual](contradictions-in-the-manual.md): where two pages disagreed or a promise had shrunk, and whether the product or the words were wrong
+- [manual](manual.md): what was cut from the manual, and a tutorial that runs as a test
 - [check-of-the-rules](check-of-the-rules.md): independent tests and reviews of the fixes to 0.6.0, and what they left open
 - [dense-benchmarks](dense-benchmarks.md): benchmarks whose wallets are as busy as the target's
 - [oracle-in-parts](oracle-in-parts.md): an oracle for 100 billion events

@@ -7,11 +7,12 @@ use crate::world::Turn;
 use anyhow::{Context, Result, ensure};
 use harness::cluster::Manifest;
 use harness::process::free_ports;
-use harness::wait::{require, until};
+use harness::wait::{PATIENCE, require, until, within};
 use tokio::process::Command;
 
 const PAGES: [&str; 2] = [include_str!("../../../../README.md"), include_str!("../../../../docs/tutorial.md")];
 const READERS_CORVID: &str = "http://127.0.0.1:7400";
+const HISTORY_END: u64 = 12_799;
 
 struct Step<'a> {
     script: &'a str,
@@ -45,11 +46,14 @@ async fn the_readme_and_the_tutorial_print_what_they_show() -> Result<()> {
     let mut demo = turn.site.process("demo", &["demo", "--dir", &dir.to_string_lossy(), "--nodes=3", "--port", &port]);
     demo.wrap(vec!["env".into(), format!("HOME={}", home.display())]);
     demo.start()?;
-    let manifest = until("cluster.json", || async { Manifest::read(&dir) }).await;
-    let manifest = manifest.with_context(|| demo.last_words(20))?;
+    let backfilled = || async {
+        let manifest = Manifest::read(&dir)?;
+        let watermark = manifest.clients()?[0].watermark().await?;
+        require(watermark >= Some(HISTORY_END), format!("W is {watermark:?}")).map(|()| manifest)
+    };
+    // The demo's history is fifty times as large as that of most tests.
+    let manifest = within(5 * PATIENCE, "the backfill", backfilled).await.with_context(|| demo.last_words(20))?;
     let corvid = manifest.corvid.as_ref().context("no corvid")?;
-    // The README's reader waits for `following the tip`.
-    manifest.clients()?[0].certified(12_799).await?;
 
     std::fs::create_dir_all(home.join("target/release"))?;
     std::os::unix::fs::symlink(&turn.site.binary, home.join("target/release/ledgerproof"))?;
@@ -66,7 +70,8 @@ async fn the_readme_and_the_tutorial_print_what_they_show() -> Result<()> {
                 shell.env_clear().env("HOME", home).env("PATH", std::env::var("PATH")?).current_dir(home);
                 let ran = shell.args(["-c", &script]).output().await?;
                 let printed = String::from_utf8(ran.stdout)?;
-                require(!is_early(&printed), &printed).map(|()| (ran.status, printed))
+                let is_passing = is_early(&printed) || printed.contains("no node could answer");
+                require(!is_passing, &printed).map(|()| (ran.status, printed))
             };
             let (status, printed) = until(&script, attempt).await?;
             ensure!(status.success() || output.is_some(), "{script}\nfailed:\n{printed}");
