@@ -18,7 +18,7 @@ pub use amount::{Amount, NotAnAmount};
 pub use audit::{AuditError, Auditor, Depth};
 pub use ledger::accounts::{Family, Fingerprint};
 pub use leg::{Leg, Role, Total, each_leg};
-pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want};
+pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, patience};
 pub use runs::Config as UpkeepConfig;
 pub use token_range::TokenRange;
 pub use upkeep::{Upkeep, backlog, unindexed_events, upkeep_config};

@@ -83,15 +83,8 @@ async fn question(world: &World, fund: &str, (first, tokens): (u64, TokenRange),
         let excerpts: Vec<Excerpt> = match is_stored {
             true => node.sums.read(view, definitions, extent, focus).await.unwrap().remove(0).excerpts,
             false => {
-                let direct = Direct {
-                    accounts: &node.accounts,
-                    view,
-                    definitions,
-                    extent,
-                    focus,
-                    room: Room::default(),
-                    is_background: false,
-                };
+                let direct =
+                    Direct { accounts: &node.accounts, view, definitions, extent, focus, room: Room::default() };
                 direct.excerpts().await.unwrap().remove(0)
             }
         };

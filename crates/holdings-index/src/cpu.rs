@@ -15,14 +15,6 @@ pub const LARGE_NICENESS: i32 = 5;
 
 static LARGE: LazyLock<Pool> = LazyLock::new(|| Pool::new("large-answers", LARGE_NICENESS, runtime::most_cores()));
 
-/// Jobs share the cores with backfill.
-static BACKGROUND: LazyLock<Pool> = LazyLock::new(|| Pool::new("funds-sums", 10, runtime::most_cores()));
-
-/// Runs a job's `work`.
-pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    BACKGROUND.run(work).await
-}
-
 /// Runs `work`, which goes through about `bytes`.
 pub(crate) async fn blocking_unless_small<T: Send + 'static>(
     bytes: usize,

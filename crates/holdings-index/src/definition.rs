@@ -53,6 +53,11 @@ impl Name {
         }
     }
 
+    /// Whether it is the newest version of a fund.
+    pub fn is_current(&self, funds: &Funds) -> bool {
+        matches!(self, Name::Fund { name, since } if funds.since(name, funds.version) == Some(*since))
+    }
+
     /// Whether a registry is new enough to have it.
     pub fn is_known(&self, funds: &Funds) -> bool {
         !matches!(self, Name::Fund { since, .. } if *since > funds.version)

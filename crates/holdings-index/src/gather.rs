@@ -2,14 +2,15 @@
 
 use crate::HoldingsError;
 use crate::cache::Definitions;
-use crate::definition::{Definition, Name, key_of_fund};
+use crate::definition::{Definition, Name};
 use crate::direct::{Direct, Room, first_of};
 use crate::order::{Detail, Extent, Focus};
 use crate::section::Excerpt;
 use crate::shared::Shared;
 use crate::sums::{self, Stored, Sums};
-use accounts::{Family, TokenRange, token_range::finest_of};
-use corvid::{Address, Span};
+use crate::waiting::{Seeks, Waiting};
+use accounts::{Family, TokenRange, patience::Waits, token_range::finest_of};
+use corvid::{Address, Height, Span};
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
@@ -18,9 +19,6 @@ use std::{sync::Arc, time::Duration};
 use store::blocking;
 
 const SHARED_STAKES: usize = 512;
-
-/// In events. The stored sums lag the tip by far fewer.
-const MUCH_OF_HISTORY: u64 = 1 << 20;
 
 /// Without stored sums to go by, a definition whose work is shared has a range of tokens for so many stakes.
 const STAKES_PER_RANGE: usize = 256;
@@ -34,8 +32,9 @@ pub struct Limits {
     pub shard_bytes: usize,
     /// With so many stakes, what is summed directly is summed once for all questions, and outlives them.
     pub shared_stakes: usize,
-    /// How long a question waits for that before it is told that the answer is not ready.
+    /// How long a question waits for that, or for stored sums, before it is told that the answer is not ready.
     pub patience: Duration,
+    pub seeks: Seeks,
     pub room: Room,
 }
 
@@ -45,6 +44,7 @@ impl Default for Limits {
             shard_bytes: 256 << 10,
             shared_stakes: SHARED_STAKES,
             patience: Duration::from_secs(5),
+            seeks: Seeks::default(),
             room: Room::default(),
         }
     }
@@ -98,13 +98,25 @@ pub struct Gatherer {
     limits: Limits,
     definitions: Arc<Definitions>,
     shared: Arc<Shared>,
+    waits: Waits,
 }
 
 impl Gatherer {
     pub fn new(accounts: Arc<accounts::Reader>, sums: Arc<Sums>, cache_bytes: u64, limits: Limits) -> Self {
         let definitions = Arc::new(Definitions::new(cache_bytes / 4));
-        let shared = Arc::new(Shared::new(accounts.clone(), cache_bytes as usize / 4 * 3, limits));
-        Self { accounts, sums, limits, definitions, shared }
+        let shared = Arc::new(Shared::new(accounts.clone(), cache_bytes as usize / 4 * 3, limits.room));
+        Self { accounts, sums, limits, definitions, shared, waits: Waits::new(limits.patience) }
+    }
+
+    /// See [`Waiting::view_for`].
+    pub async fn view_for(
+        &self,
+        view: &View,
+        definition: &Definition,
+        bound: (Height, DecoderVersion),
+    ) -> Result<View, HoldingsError> {
+        let (Sums { remote, config, .. }, waits, seeks) = (&*self.sums, &self.waits, self.limits.seeks);
+        Waiting { remote, waits, config, seeks }.view_for(view.clone(), definition, bound).await
     }
 
     pub async fn define(&self, view: &State, names: Vec<Name>) -> Result<Vec<Arc<Definition>>, HoldingsError> {
@@ -166,7 +178,10 @@ impl Gatherer {
             let extent = order.extent(family, Span::new(start, end));
             async move {
                 let excerpts = match alone {
-                    Some(_) => self.shared.excerpts(view, &some[0], extent, order.focus.until).await.map(|it| vec![it]),
+                    Some(_) => {
+                        let (until, patience) = (order.focus.until, self.waits.begin(family, extent.span));
+                        self.shared.excerpts(view, &some[0], (extent, until), patience).await.map(|it| vec![it])
+                    }
                     None => self.direct(order, &some, extent).excerpts().await,
                 };
                 excerpts.map_err(|error| naming(&some, error))
@@ -209,15 +224,7 @@ impl Gatherer {
 
     fn direct<'a>(&'a self, order: &'a Order, definitions: &'a [Arc<Definition>], extent: Extent) -> Direct<'a> {
         let Order { view, focus, .. } = order;
-        Direct {
-            accounts: &self.accounts,
-            view,
-            definitions,
-            extent,
-            focus,
-            room: self.limits.room,
-            is_background: false,
-        }
+        Direct { accounts: &self.accounts, view, definitions, extent, focus, room: self.limits.room }
     }
 
     /// Whether shared work has blocks that the stored sums lack. While those are built their gaps keep changing, and each new gap
@@ -233,12 +240,6 @@ impl Gatherer {
     fn is_shared(&self, definition: &Definition) -> bool {
         definition.stakes.len() >= self.limits.shared_stakes
     }
-}
-
-/// Whether a fund has many wallets, and no stored sums of much of its history. A question about it may then take seconds.
-pub fn is_being_summed(view: &State, fund: &str) -> bool {
-    let is_large = view.funds.get(fund, view.funds.version).is_some_and(|(_, rows)| rows.len() >= SHARED_STAKES);
-    is_large && sums::lacks(view, key_of_fund(&view.funds, &fund.into(), view.funds.version), MUCH_OF_HISTORY)
 }
 
 fn naming(definitions: &[Arc<Definition>], error: HoldingsError) -> HoldingsError {

@@ -14,6 +14,7 @@ pub mod posting;
 pub mod section;
 mod shared;
 pub mod sums;
+pub mod waiting;
 
 pub use accounts::{Amount, NotAnAmount};
 pub use definition::Subject;

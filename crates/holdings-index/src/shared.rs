@@ -3,12 +3,11 @@
 //! That is all of its history until it has stored sums, and the blocks after those from then on.
 
 use crate::definition::{Definition, Key};
-use crate::direct::Direct;
-use crate::gather::Limits;
+use crate::direct::{Direct, Room};
 use crate::order::{Detail, Extent, Focus};
 use crate::section::{self, Excerpt};
 use crate::{HoldingsError, cpu};
-use accounts::{Family, TokenRange};
+use accounts::{Family, TokenRange, patience::Patience};
 use corvid::{Height, Span};
 use futures::future::{self, BoxFuture, FutureExt, try_join_all};
 use itertools::Itertools;
@@ -16,7 +15,7 @@ use ledger::{FileId, IndexGeneration, Ownership, State, View};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 const MOST_PIECES: usize = 1024;
 
@@ -63,13 +62,13 @@ impl Piece {
 pub struct Shared {
     accounts: Arc<accounts::Reader>,
     most_bytes: usize,
-    limits: Limits,
+    room: Room,
     pieces: Mutex<Vec<Piece>>,
 }
 
 impl Shared {
-    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, limits: Limits) -> Self {
-        Self { accounts, most_bytes, limits, pieces: Mutex::default() }
+    pub fn new(accounts: Arc<accounts::Reader>, most_bytes: usize, room: Room) -> Self {
+        Self { accounts, most_bytes, room, pieces: Mutex::default() }
     }
 
     /// They have at least what takes effect by `until`. If they are not ready in time, the work goes on.
@@ -77,8 +76,8 @@ impl Shared {
         self: &Arc<Self>,
         view: &View,
         definition: &Arc<Definition>,
-        extent: Extent,
-        until: Height,
+        (extent, until): (Extent, Height),
+        patience: Patience<'_>,
     ) -> Result<Vec<Excerpt>, HoldingsError> {
         let (mut rest, mut outcomes) = (extent, Vec::new());
         while !rest.span.is_empty() {
@@ -86,7 +85,7 @@ impl Shared {
             outcomes.push(outcome);
             rest.span.start = end;
         }
-        let all = timeout(self.limits.patience, try_join_all(outcomes)).await.map_err(|_| not_ready())??.concat();
+        let all = patience.within(try_join_all(outcomes)).await??.concat();
         let bytes = all.iter().map(|it| it.section.len()).sum::<usize>() / extent.tokens.in_whole();
         let cut = move |it: Excerpt| Ok(Excerpt { section: section::cut(it.section, extent.tokens)?, ..it });
         cpu::compute(bytes, extent.tokens, move || all.into_iter().map(cut).collect()).await
@@ -122,13 +121,10 @@ impl Shared {
         let until = reach(definition, until);
 
         let (accounts, view, definitions) = (self.accounts.clone(), view.clone(), [definition.clone()]);
-        let room = self.limits.room;
+        let room = self.room;
         let work = tokio::spawn(async move {
             let (accounts, view, definitions, focus) = (&*accounts, &view, &definitions, &Focus::until(until));
-            Ok(Direct { accounts, view, definitions, extent, focus, room, is_background: false }
-                .excerpts()
-                .await?
-                .remove(0))
+            Ok(Direct { accounts, view, definitions, extent, focus, room }.excerpts().await?.remove(0))
         });
         let outcome = work.map(|it| it.unwrap_or_else(|error| Err(HoldingsError::Unavailable(error.to_string()))));
         let (outcome, this) = (outcome.boxed().shared(), self.clone());

@@ -159,7 +159,7 @@ impl Holdings {
         definition: Arc<Definition>,
         all: TokenRange,
     ) -> Result<Asked, HoldingsError> {
-        let view = self.coming_sums.view_for(&*self.remote.ledger, as_of, definition.key).boxed().await;
+        let view = self.gatherer.view_for(&as_of.view, &definition, (as_of.block, as_of.decoder)).boxed().await?;
         let as_of = AsOf { view, ..as_of.clone() };
         let size = self.gatherer.shards(&as_of.view, &definition, all.has_items).boxed().await;
         let (shards, bytes) = size.map_or((vec![all], None), |(shards, bytes)| (shards, Some(bytes)));

@@ -1,6 +1,5 @@
 //! A node's holdings service.
 
-use crate::coming_sums::ComingSums;
 use crate::greeting::{self, Greeting};
 use crate::movements::Kept;
 use crate::pick::Pick;
@@ -52,7 +51,6 @@ pub struct Holdings {
     pub(crate) remote: Remote,
     pub(crate) locator: Arc<Locator>,
     pub(crate) gatherer: Gatherer,
-    pub(crate) coming_sums: ComingSums,
     pub(crate) sheets: Sheets,
     pub(crate) running: Kept,
     pub(crate) whole_bytes: usize,
@@ -75,7 +73,6 @@ impl Holdings {
             remote: remote.clone(),
             locator,
             gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 2, config.limits),
-            coming_sums: ComingSums::new(config.limits.patience),
             sheets: cache(config.cache_bytes / 2, |_, sheet: &Sheet| sheet.bytes()),
             running: Kept::new(config.cache_bytes / 2),
             whole_bytes: config.whole_bytes,

@@ -246,8 +246,8 @@ pub enum Work {
     /// Copies of listed files that are now in the archive.
     Upload(Vec<(FileId, crate::ArchiveCopy)>),
     Accounts(Box<AccountsWork>),
-    /// The file of a job on funds' sums.
-    Sums(FileId),
+    /// The files of a job on funds' sums, each with its part of the job.
+    Sums(Vec<(FileId, crate::sums::Region)>),
     Emitters(crate::accounts::EmitterTable),
     Workpapers(crate::workpapers::Change),
 }

@@ -21,7 +21,7 @@ impl Work {
             Work::Index(work) => work.files(),
             Work::Locate(work) => work.files(),
             Work::Accounts(work) => work.runs.files(),
-            Work::Sums(file) => vec![*file],
+            Work::Sums(files) => files.iter().map(|(file, _)| *file).collect(),
             Work::Emitters(table) => table.files.clone(),
             Work::Workpapers(change) => change.files(),
             Work::Copy { .. } | Work::Upload(_) => Vec::new(),
@@ -63,7 +63,7 @@ impl State {
             }
             (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
             (Task::Accounts(family, task), Work::Accounts(work)) => self.commit_accounts(family, task, *work)?,
-            (Task::Sums(job), Work::Sums(file)) => self.sums.commit(job, file)?,
+            (Task::Sums(job), Work::Sums(files)) => self.sums.commit(job, files)?,
             (Task::Emitters(family), Work::Emitters(table)) => self.commit_emitters(family, table)?,
             (Task::Workpapers, Work::Workpapers(change)) => self.change_workpapers(change)?,
             (Task::Copy, Work::Copy { added, dropped }) => {

@@ -8,7 +8,7 @@ use crate::accounts::Family;
 use crate::command::require;
 use crate::runs::is_settled;
 use crate::{FileId, FundsVersion, IngestLog, Refusal};
-use corvid::{Address, Span};
+use corvid::{Address, Height, Span};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -95,7 +95,7 @@ pub struct Sums {
     pub members: OrdMap<Number, Arc<Member>>,
     numbers: OrdMap<u128, Number>,
     pub files: OrdMap<FileId, Arc<SumsFile>>,
-    /// Each is to write one file.
+    /// Each is to write the files of its region.
     pub jobs: OrdMap<JobId, Arc<Region>>,
     next_number: Number,
     next_job: JobId,
@@ -136,8 +136,19 @@ impl Sums {
 
     /// Its rows times their blocks, which stands for the room that it takes.
     pub fn area(&self, region: &Region) -> u64 {
+        self.area_below(region, Height::MAX)
+    }
+
+    fn area_below(&self, region: &Region, end: Height) -> u64 {
         let rows = |it: &Tile| self.members.range(it.first..=it.last).map(|(_, it)| u64::from(it.rows)).sum::<u64>();
-        region.tiles.iter().fold(0, |area, tile| area.saturating_add(rows(tile).saturating_mul(tile.span.len())))
+        let blocks = |it: &Tile| it.span.end.min(end).saturating_sub(it.span.start);
+        region.tiles.iter().fold(0, |area, tile| area.saturating_add(rows(tile).saturating_mul(blocks(tile))))
+    }
+
+    /// The [area](Self::area) of a family's files in the blocks below `end`.
+    pub fn stored_area(&self, family: Family, end: Height) -> u64 {
+        let own = self.files.values().filter(|file| file.region.family == family);
+        own.fold(0, |area, file| area.saturating_add(self.area_below(&file.region, end)))
     }
 
     /// The files from which a job takes pieces.
@@ -172,9 +183,12 @@ impl Sums {
         }
     }
 
+    fn names_members(&self, region: &Region) -> bool {
+        region.tiles.iter().all(|tile| tile.first <= tile.last && tile.last < self.next_number)
+    }
+
     fn open(&mut self, region: Region, log: &IngestLog) -> Result<(), Refusal> {
-        let is_known = |tile: &Tile| tile.first <= tile.last && tile.last < self.next_number;
-        require!(region.tiles.iter().all(is_known), "the job names no member");
+        require!(self.names_members(&region), "the job names no member");
         // Unsettled blocks may be replaced while they are read.
         let (starts, ends) = (region.tiles.iter().map(|it| it.span.start), region.tiles.iter().map(|it| it.span.end));
         let hull = Span::new(starts.min().unwrap_or(0), ends.max().unwrap_or(0));
@@ -197,13 +211,26 @@ impl Sums {
         taken.is_empty() || self.region(job.family, taken) == *job
     }
 
-    /// Lists a job's file, and returns those that it leaves with nothing.
-    pub(crate) fn commit(&mut self, job: JobId, file: FileId) -> Result<Vec<FileId>, Refusal> {
+    /// Lists a job's files, and returns those that are left with nothing.
+    pub(crate) fn commit(&mut self, job: JobId, files: Vec<(FileId, Region)>) -> Result<Vec<FileId>, Refusal> {
         let region = self.jobs.remove(&job).ok_or(Refusal::Taken)?;
+        require!(files.iter().all(|(_, part)| self.names_members(part)), "a file names no member");
+        let parts = Vec::from_iter(files.into_iter().map(|(file, part)| (file, self.pieces(&part))));
+        let mut all = Vec::from_iter(parts.iter().flat_map(|(_, pieces)| pieces).copied());
+        all.sort_by_key(|&(member, span)| (member, span.start));
+        let are_apart = all.array_windows().all(|[a, b]| a.0 != b.0 || a.1.end <= b.1.start);
+        let is_whole = are_apart && self.pieces(&self.region(region.family, all)) == self.pieces(&region);
+        require!(is_whole, "the files do not make up the job");
         let is_left = |&(member, span): &Piece| !region.spans_of(member).any(|it| it.overlaps(span));
         let rest = |input| self.region(region.family, self.pieces(input).into_iter().filter(is_left).collect());
-        let replaced = self.narrow(self.inputs(&region).map(|(id, input)| (id, rest(input))).collect());
-        self.files.insert(file, Arc::new(SumsFile { area: self.area(&region), region: Region::clone(&region) }));
+        let mut replaced = self.narrow(self.inputs(&region).map(|(id, input)| (id, rest(input))).collect());
+        for (file, pieces) in parts {
+            let region = self.region(region.family, pieces);
+            match region.tiles.is_empty() {
+                true => replaced.push(file),
+                false => _ = self.files.insert(file, Arc::new(SumsFile { area: self.area(&region), region })),
+            }
+        }
         Ok(replaced)
     }
 

@@ -10,6 +10,10 @@ use std::sync::Arc;
 /// Questions read the rest from the stored events, for the moment until they are covered too.
 const UNCOUNTED_EVENTS: u64 = 1 << 17;
 
+/// It also waits for funds' stored sums of the new version, but for this fraction of those that the active one has. The tip and
+/// imports keep the two from ever being just alike.
+const UNSUMMED_FRACTION: u64 = 16;
+
 /// The segments that one command looks through for superseded outcomes, so that no command takes long.
 const SEGMENTS_PER_COMMAND: usize = 1024;
 
@@ -72,7 +76,13 @@ impl State {
             holes.flat_map(|hole| self.log.segments_in(hole)).map(|it| it.summary.stored_events)
         };
         let allowed = UNCOUNTED_EVENTS + lacking(self.decoders.active).sum::<u64>();
-        lacking(decoder).try_fold(allowed, u64::checked_sub).is_some()
+        lacking(decoder).try_fold(allowed, u64::checked_sub).is_some() && self.is_summed(decoder)
+    }
+
+    fn is_summed(&self, decoder: DecoderVersion) -> bool {
+        let stored = |version| self.sums.stored_area(Family::Undecoded(version), self.log.watermark_end());
+        let active = stored(self.decoders.active);
+        stored(decoder) >= active - active / UNSUMMED_FRACTION
     }
 
     /// Drops the next few outcome files of versions before the active one. A question that names one decodes as it reads.

@@ -1,6 +1,6 @@
 //! Which nodes background work can fall to. Ingest and the indexes all choose among these.
 
-use crate::{FileId, Node, NodeName, State};
+use crate::{FileId, Node, NodeName, State, Task};
 
 impl Node {
     /// Whether it is up and has the worker role.
@@ -10,6 +10,11 @@ impl Node {
 }
 
 impl State {
+    /// Whether any range of history is being stored, or has yet to be begun.
+    pub fn is_backfilling(&self) -> bool {
+        self.log.fresh_ranges().next().is_some() || self.leases.iter().any(|it| matches!(it.task, Task::Range(_)))
+    }
+
     /// Those that are up, in the same order on every node.
     pub fn workers(&self) -> impl Iterator<Item = &NodeName> {
         self.nodes.iter().filter(|node| node.works()).map(|node| &node.info.name)

@@ -1,6 +1,6 @@
 //! Reads from the stored events what is in nobody's memory: after a crash, a loss, a discard or an upgrade.
 
-use crate::schedule::{self, awaits_compaction, is_backfilling};
+use crate::schedule::{self, awaits_compaction};
 use crate::{Error, Index, LONGEST_REST, REST_FACTOR, Upkeep};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream};
@@ -43,7 +43,7 @@ impl<I: Index> Upkeep<I> {
         loop {
             let (view, started) = (self.ledger.view(), Instant::now());
             let mine = self.look(&mut feed, &view, started);
-            let (looked_for, is_more, is_busy) = (started.elapsed(), feed.resume > 0, is_backfilling(&view));
+            let (looked_for, is_more, is_busy) = (started.elapsed(), feed.resume > 0, view.is_backfilling());
             self.intake.set_fed(!mine.is_empty());
             let read = |(span, (segment, families))| self.feed(index, &view, segment, span, families).boxed();
             let reads = Vec::from_iter(mine.into_iter().map(read));
@@ -67,7 +67,7 @@ impl<I: Index> Upkeep<I> {
         if now - feed.recent.1 >= self.config.patience {
             feed.old = std::mem::replace(&mut feed.recent, (view.log.clone(), now)).0;
         }
-        let is_busy = is_backfilling(view);
+        let is_busy = view.is_backfilling();
         feed.last_busy = if is_busy { now } else { feed.last_busy };
         // A worker that is no store owns none of what it sealed, and needs a moment to write it.
         let is_sealed_here = view.nodes.iter().all(|node| node.info.roles.store || !node.info.roles.worker);

@@ -1,6 +1,6 @@
 //! Begins merges, writes their shards, and gives up the runs that are lost.
 
-use crate::schedule::{self, is_backfilling};
+use crate::schedule;
 use crate::{Error, Index, LONGEST_REST, Upkeep};
 use corvid::Span;
 use jobs::Runner;
@@ -38,7 +38,7 @@ impl<I: Index> Upkeep<I> {
             }
             for (family, end) in families {
                 let is_busy =
-                    is_backfilling(&view) || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
+                    view.is_backfilling() || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
                 let last_busy = last_busy.entry(family).or_insert(now);
                 *last_busy = if is_busy { now } else { *last_busy };
                 let yields = view.leases.iter().any(|lease| I::yields_to(&lease.task));
@@ -101,7 +101,7 @@ impl<I: Index> Upkeep<I> {
         let (workers, mut own) = (&Vec::from_iter(view.workers()), Vec::new());
         for (family, _) in I::families(view) {
             let runs = I::runs(view, family);
-            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs && !is_backfilling(view);
+            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs && !view.is_backfilling();
             for (&merge, begun) in &runs.merges {
                 let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
                 let mine = open.filter(|&nth| schedule::merger(view, workers, runs, merge, nth) == Some(self.here()));

@@ -3,7 +3,7 @@
 use crate::{Index, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use ledger::runs::{MergeId, Run, RunId, Runs, Shape, Summed};
-use ledger::{NodeName, Segment, State, Task};
+use ledger::{NodeName, Segment, State};
 use std::sync::Arc;
 use store::owner_bits;
 
@@ -32,10 +32,6 @@ pub struct MergePolicy {
 
 pub fn has_fresh_ranges(view: &State) -> bool {
     view.log.fresh_ranges().next().is_some()
-}
-
-pub fn is_backfilling(view: &State) -> bool {
-    has_fresh_ranges(view) || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
 }
 
 /// Each segment that could be read now for some of `blocks` that no run covers, and those. It costs by them, and not by

@@ -23,7 +23,7 @@ const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
 /// Whether runs of history are still to come.
 fn is_filling(view: &State, family: Family) -> bool {
     let history = Span::new(0, view.log.history_end.min(view.log.frontier));
-    runs::is_backfilling(view) || view.accounts.of(family).uncovered(history).next().is_some()
+    view.is_backfilling() || view.accounts.of(family).uncovered(history).next().is_some()
 }
 
 impl Parts {

@@ -259,7 +259,7 @@ impl Parts {
         let began = Instant::now();
         while patience::move_on(&self.remote, view, span) {
             let is_first = !known.is_asked.load(Relaxed) && began.elapsed() < TABLE_PATIENCE;
-            let times = if is_first && !runs::is_backfilling(view) { 1 } else { table::PROHIBITIVE };
+            let times = if is_first && !view.is_backfilling() { 1 } else { table::PROHIBITIVE };
             let needed = || table::beyond(view, family, &known.unread(&table::indexed(view, family, span)));
             let slight = self.emitters.least_table_cost.saturating_mul(times.min(table::SLIGHT));
             if !self.awaits_table(view, family, times) || !table::costs_over(view, family, &needed(), slight) {

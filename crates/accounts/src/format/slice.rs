@@ -70,6 +70,17 @@ impl Slice {
         Self::new(&[(Piece::List(first), &list.into_vec())], Height::MAX)
     }
 
+    /// One account's slices of several runs as one, which takes less memory than many small ones.
+    pub fn joined<'a>(slices: impl Iterator<Item = &'a Slice> + Clone) -> Self {
+        let mut pieces = Vec::with_capacity(slices.clone().map(Slice::bytes).sum());
+        let (mut end, mut has_all_tokens) = (Height::MAX, true);
+        for slice in slices {
+            pieces.extend_from_slice(&slice.pieces);
+            (end, has_all_tokens) = (end.min(slice.end), has_all_tokens && slice.has_all_tokens);
+        }
+        Self { pieces: pieces.into(), end, has_all_tokens }
+    }
+
     pub fn bytes(&self) -> usize {
         self.pieces.len()
     }

@@ -4,7 +4,7 @@
 //! `remembered`. If that would be long, a question has `patience` with the runs that are being built.
 
 mod legs;
-pub(crate) mod patience;
+pub mod patience;
 pub(crate) mod recent;
 pub(crate) mod remembered;
 mod runs;
@@ -30,6 +30,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
 use turns::{Class, Turns};
+
+/// A scan of vast holes is planned before runs are waited for only if that seeks so few accounts, counted in each of the locator's runs.
+const PLANNED_SEEKS: usize = 256;
+
+/// Holes with so many events are vast. Any but a short scan of those is long, since many questions' scans would hold up the runs.
+const VAST_EVENTS: u64 = 1 << 24;
 
 /// How much a caller needs to know of the legs within a span. It may always be given single legs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -242,14 +248,20 @@ impl Parts {
         let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
-            let scan = self.plan_scan(&view, family, &accounts, large, class).boxed().await;
-            if let Some(scan) = scan.as_ref().filter(|scan| scan.may_wait()) {
+            let is_vast = class != Class::Background && is_vast(&view, &large);
+            let plan = || self.plan_scan(&view, family, &accounts, large.clone(), class).boxed();
+            // To plan it is long work already, if the locator has many runs.
+            let is_put_off = is_vast && accounts.addresses.len() * view.locator.by_id.len() > PLANNED_SEEKS;
+            let mut scan = if is_put_off { None } else { plan().await };
+            if is_put_off || scan.as_ref().is_some_and(|scan| scan.may_wait()) {
+                let is_long = is_vast || scan.as_ref().is_some_and(|scan| scan.length == Length::Long);
                 match patience.wait_for_runs(&self.remote, &view, &mut unreadable).await {
                     Waited::Came(newer) => {
                         view = newer;
                         continue;
                     }
-                    Waited::StillComing if scan.length == Length::Long => return Err(ReadError::NotReady(span)),
+                    Waited::StillComing if is_long => return Err(ReadError::NotReady(span)),
+                    _ if is_put_off => scan = plan().await,
                     Waited::StillComing | Waited::NoneComing => {}
                 }
             }
@@ -278,6 +290,11 @@ impl Parts {
             patience::move_on(&self.remote, &mut view, span);
         }
     }
+}
+
+fn is_vast(view: &State, holes: &Spans) -> bool {
+    let mut segments = holes.0.iter().flat_map(|&hole| view.log.segments_in(hole));
+    segments.try_fold(VAST_EVENTS, |left, segment| left.checked_sub(segment.summary.stored_events)).is_none()
 }
 
 /// The blocks of `span` that no run covers but the `unreadable`.

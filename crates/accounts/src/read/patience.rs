@@ -1,7 +1,8 @@
-//! The one rule for a read that would take more than a short scan.
+//! The one rule for a question whose work would be spared by runs, or by funds' stored sums, that are not there yet.
 //!
-//! It waits for runs while they may be coming, for a few seconds. None is coming if nobody builds the family, or if none
-//! came in all that time. A long scan begins only then, outlives its question, and is remembered. Others begin in any case.
+//! Short work is done at once. Otherwise the question waits for them while they may be coming, for a few seconds. None is coming
+//! if nobody builds the family, or if none came in all that time. Long work begins only then, outlives its question, and is
+//! remembered. Other work begins in any case.
 
 use super::{ReadError, holes, unavailable};
 use crate::Family;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use store::Remote;
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// How often a question that waits looks for new runs.
+/// How often a question that waits looks for what it lacks.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How many times at most it tries a run again that could not be read.
@@ -33,7 +34,7 @@ pub enum Waited {
 /// What a node's questions share.
 pub struct Waits {
     limit: Duration,
-    /// For each family, the last holes that a question waited for in vain. No other waits until a run has come there.
+    /// For each family, the last holes that a question waited for in vain. No other waits until something has come there.
     in_vain: Mutex<BTreeMap<Family, (IndexGeneration, Spans)>>,
 }
 
@@ -43,7 +44,7 @@ impl Waits {
     }
 
     pub fn begin(&self, family: Family, span: Span) -> Patience<'_> {
-        Patience { waits: self, family, span, deadline: Instant::now() + self.limit, has_seen_runs_come: false }
+        Patience { waits: self, family, span, deadline: Instant::now() + self.limit, has_seen_some_come: false }
     }
 }
 
@@ -52,34 +53,52 @@ pub struct Patience<'a> {
     family: Family,
     span: Span,
     deadline: Instant,
-    has_seen_runs_come: bool,
+    has_seen_some_come: bool,
 }
 
 impl Patience<'_> {
     /// It gives runs that were `unreadable` another chance now and then, since their holders may only be starting.
     pub async fn wait_for_runs(&mut self, remote: &Remote, view: &View, unreadable: &mut Vec<RunId>) -> Waited {
         let awaited = holes(view, self.family, overlap(self.span, Span::new(0, view.log.frontier)), unreadable);
-        if self.was_in_vain(view, &awaited) {
+        let (family, span, retry) = (self.family, self.span, sleep(self.waits.limit / RETRIES));
+        let uncovered = |view: &State| view.accounts.of(family).uncovered(span).map(Span::len).sum();
+        tokio::select! {
+            biased;
+            waited = self.wait(remote, view, awaited, uncovered, |_| false) => waited,
+            () = retry, if !unreadable.is_empty() => {
+                let mut newer = view.clone();
+                move_on(remote, &mut newer, span);
+                unreadable.clear();
+                Waited::Came(newer)
+            }
+        }
+    }
+
+    /// Waits for the blocks that `view` lacks, until less is `owed` in a newer one. A job that `is_under_way` counts as coming,
+    /// however long it takes.
+    pub async fn wait(
+        &mut self,
+        remote: &Remote,
+        view: &View,
+        awaited: Spans,
+        owed: impl Fn(&State) -> u64,
+        is_under_way: impl Fn(&State) -> bool,
+    ) -> Waited {
+        if self.was_in_vain(view, &awaited) && !is_under_way(view) {
             return Waited::NoneComing;
         }
-        let uncovered = |view: &State| view.accounts.of(self.family).uncovered(self.span).map(Span::len).sum::<u64>();
-        let (before, mut newer) = (uncovered(view), view.clone());
-        let retry_at = Instant::now() + self.waits.limit / RETRIES;
+        let (before, mut newer) = (owed(view), view.clone());
         while Instant::now() < self.deadline {
             if !move_on(remote, &mut newer, self.span) || !is_built(&newer, self.family, self.span) {
                 return Waited::NoneComing;
             }
-            if uncovered(&newer) < before {
-                self.has_seen_runs_come = true;
-                return Waited::Came(newer);
-            }
-            if !unreadable.is_empty() && retry_at <= Instant::now() {
-                unreadable.clear();
+            if owed(&newer) < before {
+                self.has_seen_some_come = true;
                 return Waited::Came(newer);
             }
             sleep(POLL_INTERVAL).await;
         }
-        if self.has_seen_runs_come {
+        if self.has_seen_some_come || is_under_way(&newer) {
             return Waited::StillComing;
         }
         self.waits.in_vain.lock().insert(self.family, (view.index_generation, awaited));

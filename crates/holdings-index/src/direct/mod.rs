@@ -34,20 +34,6 @@ const SHARD_BITS: u8 = 16;
 const LARGE_WINDOW_BYTES: usize = 16 << 20;
 static LARGE_WINDOWS: Semaphore = Semaphore::const_new(2);
 
-/// [`Direct::excerpts`] at a low priority, for a job.
-///
-/// Under [`Detail::Legs`] even what wallets bring and take has a posting for each leg.
-pub async fn excerpts_in_background(
-    accounts: &accounts::Reader,
-    view: &View,
-    definitions: &[Arc<Definition>],
-    extent: Extent,
-) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
-    Direct { accounts, view, definitions, extent, focus: &Focus::ALL, room: Room::default(), is_background: true }
-        .excerpts()
-        .await
-}
-
 /// How much is worked on at once.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -81,7 +67,6 @@ pub struct Direct<'a> {
     pub extent: Extent,
     pub focus: &'a Focus,
     pub room: Room,
-    pub is_background: bool,
 }
 
 /// What is to be made of legs.
@@ -90,8 +75,6 @@ struct Terms {
     extent: Extent,
     focus: Focus,
     room: Room,
-    /// Whether what wallets bring and take is left unsummed, so that the postings can be cut at any block.
-    carries_each_leg: bool,
 }
 
 impl Terms {
@@ -163,8 +146,7 @@ impl Direct<'_> {
     }
 
     fn terms(&self) -> Terms {
-        let carries_each_leg = self.is_background && self.extent.detail == Detail::Legs;
-        Terms { extent: self.extent, focus: self.focus.clone(), room: self.room, carries_each_leg }
+        Terms { extent: self.extent, focus: self.focus.clone(), room: self.room }
     }
 
     fn wallets(&self, terms: &Terms) -> Vec<Address> {
@@ -221,10 +203,7 @@ impl Direct<'_> {
         let (Self { accounts, view, .. }, family) = (self, self.extent.family);
         let read = |start: usize| {
             let some = &wallets[start..wallets.len().min(start + self.room.wallets_per_read)];
-            let found = match self.is_background {
-                true => accounts.read_in_background(view, family, some, want.clone()).boxed(),
-                false => accounts.read(view, family, some, want.clone()).boxed(),
-            };
+            let found = accounts.read(view, family, some, want.clone()).boxed();
             found.map(move |found| found.map(|found| (some, found)))
         };
         let mut reads = stream::iter((0..wallets.len()).step_by(self.room.wallets_per_read))
@@ -244,7 +223,7 @@ impl Direct<'_> {
             if done < wallets.len() && window.bytes > self.room.window_bytes && want.span.len() > 1 {
                 return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + self.room.window_bytes / 2));
             }
-            if window.bytes > LARGE_WINDOW_BYTES && turn.is_none() && !self.is_background {
+            if window.bytes > LARGE_WINDOW_BYTES && turn.is_none() {
                 let Ok(free) = LARGE_WINDOWS.try_acquire() else { return Ok(Attempt::NeedsTurn) };
                 *turn = Some(free);
             }
@@ -262,16 +241,15 @@ impl Direct<'_> {
         if window.slices.is_empty() {
             return Ok(earlier);
         }
-        let (definitions, is_background) = (self.definitions.to_vec(), self.is_background);
+        let (definitions, threads) = (self.definitions.to_vec(), runtime::cores());
         let bytes =
             window.bytes * translate::GROWTH + earlier.iter().flatten().map(|it| it.section.len()).sum::<usize>();
         let work = move || {
             window.slices.sort_by_key(|it| it.0);
-            let threads = if is_background { 1 } else { runtime::cores() };
             let each = definitions.iter().zip(earlier);
             each.map(|(definition, earlier)| translate::add(definition, &window, &terms, threads, earlier)).collect()
         };
-        if is_background { cpu::in_background(work).await } else { cpu::compute(bytes, TokenRange::ALL, work).await }
+        cpu::compute(bytes, TokenRange::ALL, work).await
     }
 }
 

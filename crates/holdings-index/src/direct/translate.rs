@@ -218,16 +218,9 @@ impl<'a> Drafting<'a> {
         if role == Role::ToSelf || !is_carried || self.edge(edge).is_none() {
             return;
         }
-        if self.terms.carries_each_leg {
-            let mut edges = edge..;
-            while let Some((kind, effective)) = edges.next().and_then(|edge| self.edge(edge)) {
-                self.drafts.push(token, item, Posting { kind, effective, ..change });
-            }
-        } else {
-            self.carried.entry(((token, item, form), edge)).and_modify(|sum| sum.add(&change)).or_insert(change);
-            if self.carried.len() >= self.terms.room.drafts / 2 {
-                self.draft_carried();
-            }
+        self.carried.entry(((token, item, form), edge)).and_modify(|sum| sum.add(&change)).or_insert(change);
+        if self.carried.len() >= self.terms.room.drafts / 2 {
+            self.draft_carried();
         }
     }
 

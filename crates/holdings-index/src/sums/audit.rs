@@ -13,6 +13,8 @@ use ledger::{FileId, View};
 use std::sync::Arc;
 use store::{blocking, in_background};
 
+const WALLETS_PER_READ: usize = 4096;
+
 impl Sums {
     /// The blocks of a piece in which one of `view.sums.files` is wrong, if there is any. To discard the index there mends it.
     ///
@@ -48,16 +50,16 @@ impl Sums {
         let (mut rest, mut measures, all) = (pieces[0].1, vec![Measure::default(); pieces.len()], owners.clone());
         let (wallets, _) = blocking(move || Load::new(&all, rest)).await;
         while !rest.is_empty() {
-            let most_legs = (self.config.job_bytes / super::legs::LEG_BYTES) as u64;
+            let most_legs = (self.config.file_bytes / super::legs::LEG_BYTES) as u64;
             let parts: Vec<_> =
-                Legs::new(family, rest).read((&self.accounts, view), &wallets, most_legs).try_collect().await?;
+                Legs::new(family, rest).read((&self.accounts, view), (&wallets, 0..wallets.len(), WALLETS_PER_READ), most_legs).try_collect().await?;
             let end = parts.iter().map(|part| part.span.end).min().unwrap_or(rest.end);
             let (mut legs, owners) = (Legs::new(family, Span::new(rest.start, end)), owners.clone());
             parts.into_iter().for_each(|part| legs.add(&wallets, part));
             let add = move || {
                 for ((definition, member), measure) in owners.iter().zip(&mut measures) {
                     let mut due = OfLegs::default();
-                    legs.each(definition, &member.apart, |leg, stakes, is_apart| {
+                    legs.each((definition, &member.apart), legs.span(), |leg, stakes, is_apart| {
                         due.add(&definition.stakes[stakes], leg, is_apart)
                     })?;
                     *measure += due.finish(legs.counted());

@@ -12,13 +12,14 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use itertools::Itertools;
 use ledger::{Contracts, State, View, sums::Member};
 use segment::Decoder;
-use std::{ops::Range, sync::Arc};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use store::{Store, blocking};
 
 /// About what a stored leg takes.
 pub const LEG_BYTES: usize = 16;
 
-const WALLETS_PER_READ: usize = 4096;
+const WALLETS_PER_READ: RangeInclusive<usize> = 256..=16_384;
 const READS_AT_ONCE: usize = 4;
 
 /// Wallets are read in the order of so many bits of their shards. So few shards serve each read, and each is a fair sample.
@@ -42,7 +43,7 @@ pub fn events_in(view: &State, span: Span, most: u64) -> u64 {
 pub struct Legs {
     family: Family,
     want: Want,
-    by_wallet: HashMap<Address, Vec<Slice>>,
+    by_wallet: HashMap<Address, Slice>,
     /// It has every token that they name by ID.
     contracts: Contracts,
 }
@@ -53,6 +54,7 @@ pub struct Part {
     pub places: Range<usize>,
     /// It may end sooner than was asked, if one wallet is very busy.
     pub span: Span,
+    /// One for each wallet that has any legs.
     slices: Vec<(u32, Slice)>,
     contracts: Contracts,
 }
@@ -91,32 +93,38 @@ impl Legs {
         if self.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded }
     }
 
-    /// Reads wallets from the index. No wallet gives many more than `most_legs`.
+    /// Reads wallets from the index: those at `places`, about `step` at a time. No wallet gives many more than `most_legs`.
     pub fn read<'a>(
         &self,
         (accounts, view): (&'a accounts::Reader, &'a View),
-        wallets: &'a [Address],
+        (wallets, places, step): (&'a [Address], Range<usize>, usize),
         most_legs: u64,
     ) -> BoxStream<'a, Result<Part, HoldingsError>> {
         let (family, want) = (self.family, Want { detail: Detail::Legs { at_least: most_legs }, ..self.want.clone() });
+        let (end, step) = (places.end, step.clamp(*WALLETS_PER_READ.start(), *WALLETS_PER_READ.end()));
         let read = move |start: usize| {
-            let (some, want) = (&wallets[start..wallets.len().min(start + WALLETS_PER_READ)], want.clone());
+            let (some, want) = (&wallets[start..end.min(start + step)], want.clone());
             let part = async move {
                 let found = accounts.read_in_background(view, family, some, want).await?;
-                let accounts::Found { slices, want, contracts } = found;
+                let accounts::Found { mut slices, want, contracts } = found;
+                let join = move || {
+                    slices.sort_unstable_by_key(|it| it.0);
+                    let joined = |own: &[(u32, Slice)]| (own[0].0, Slice::joined(own.iter().map(|it| &it.1)));
+                    slices.chunk_by(|a, b| a.0 == b.0).map(joined).collect()
+                };
+                let slices = blocking(join).await;
                 Ok(Part { places: start..start + some.len(), span: want.span, slices, contracts })
             };
             part.boxed()
         };
-        stream::iter((0..wallets.len()).step_by(WALLETS_PER_READ)).map(read).buffered(READS_AT_ONCE).boxed()
+        stream::iter(places.step_by(step)).map(read).buffered(READS_AT_ONCE).boxed()
     }
 
     /// The part must have the whole span.
     pub fn add(&mut self, wallets: &[Address], part: Part) {
         assert!(part.span.covers(self.span()), "a tree has all the legs of its blocks");
-        for (nth, slice) in part.slices {
-            self.by_wallet.entry(wallets[part.places.start + nth as usize]).or_default().push(slice);
-        }
+        let wallets = &wallets[part.places];
+        self.by_wallet.extend(part.slices.into_iter().map(|(nth, slice)| (wallets[nth as usize], slice)));
         if part.contracts.len() > self.contracts.len() {
             self.contracts = part.contracts;
         }
@@ -149,7 +157,7 @@ impl Legs {
             }
             for stake in definitions.iter().flat_map(|it| &*it.stakes) {
                 if let Some(legs) = all.remove(&stake.wallet) {
-                    self.by_wallet.insert(stake.wallet, vec![Slice::of(&legs)]);
+                    self.by_wallet.insert(stake.wallet, Slice::of(&legs));
                     counts.push((stake.wallet, legs.len() as u64));
                 }
             }
@@ -158,19 +166,26 @@ impl Legs {
         .await)
     }
 
-    /// Gives each leg that can count for a definition, with the places of its wallet's stakes that have not ended, and whether
+    /// About how much of them a definition's sums would store.
+    pub fn bytes_of(&self, definition: &Definition, apart: &[Address]) -> u64 {
+        let stored = definition.stakes.iter().filter(|stake| apart.binary_search(&stake.wallet).is_err());
+        stored.filter_map(|stake| self.by_wallet.get(&stake.wallet)).map(|slice| slice.bytes() as u64).sum()
+    }
+
+    /// Gives each leg in `span` that can count for a definition, with the places of its wallet's stakes that have not ended, and whether
     /// that wallet is among those `apart`.
     #[inline(always)]
     pub fn each(
         &self,
-        definition: &Definition,
-        apart: &[Address],
+        (definition, apart): (&Definition, &[Address]),
+        span: Span,
         mut take: impl FnMut(&Leg, Range<usize>, bool),
     ) -> Result<(), Malformed> {
-        let mut end = 0;
+        assert!(self.span().covers(span), "a tree has all the legs of its blocks");
+        let (want, mut end) = (Want { span, ..self.want.clone() }, 0);
         for stakes in definition.stakes.chunk_by(|a, b| a.wallet == b.wallet) {
             end += stakes.len();
-            let Some(slices) = self.by_wallet.get(&stakes[0].wallet) else { continue };
+            let Some(slice) = self.by_wallet.get(&stakes[0].wallet) else { continue };
             let is_apart = apart.binary_search(&stakes[0].wallet).is_ok();
             let mut visitor = Each(
                 |leg: &Leg| {
@@ -181,8 +196,7 @@ impl Legs {
                 },
                 false,
             );
-            let visited = slices.iter().try_for_each(|slice| slice.visit(&self.want, &self.contracts, &mut visitor));
-            if visited.is_err() || visitor.1 {
+            if slice.visit(&want, &self.contracts, &mut visitor).is_err() || visitor.1 {
                 return Err(Malformed);
             }
         }
@@ -224,6 +238,11 @@ impl Load {
         for weight in part.places.clone().map(|nth| self.bytes[nth] * self.copies[nth].max(1)) {
             (self.total, self.largest) = (self.total + weight, self.largest.max(weight));
         }
+    }
+
+    /// How many wallets have been read.
+    pub fn done(&self) -> usize {
+        self.bytes.len()
     }
 
     /// The bytes of all the wallets, going by those that have been read but the busiest.

@@ -5,6 +5,8 @@
 //! has the files' holders sum what it needs (`read`).
 
 mod audit;
+mod build;
+mod divide;
 mod file;
 mod files;
 mod job;
@@ -17,13 +19,16 @@ mod read;
 mod tree;
 mod upkeep;
 
-pub use read::{Size, Stored, lacking, lacks};
+pub(crate) use legs::events_in;
+pub(crate) use plan::FEW_RUNS;
+pub use read::{Size, Stored, lacking};
 
 use crate::cache::Definitions;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
+use tokio::sync::Semaphore;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -36,7 +41,9 @@ pub struct Config {
     pub small_fund_rows: usize,
     /// Replaced versions that no period pins keep their sums up to as many rows as the current members have, or up to this.
     pub least_replaced_rows: u64,
-    /// The legs or trees that one job holds, as they are stored. It takes about eight times as much memory in all.
+    /// The legs or trees that go into one file, as they are stored. Making it takes about eight times as much memory.
+    pub file_bytes: usize,
+    /// The legs that a large job holds. It makes its files on all cores.
     pub job_bytes: usize,
     /// About how many legs a leaf has.
     pub leaf_legs: usize,
@@ -54,7 +61,8 @@ impl Default for Config {
             stranded: ledger::STRANDED,
             small_fund_rows: 16,
             least_replaced_rows: 100_000,
-            job_bytes: 32 << 20,
+            file_bytes: 32 << 20,
+            job_bytes: runtime::cores().clamp(2, 32) * (32 << 20),
             leaf_legs: 4096,
             scanned_events: 1 << 18,
             least_copied_legs: 1 << 14,
@@ -63,13 +71,15 @@ impl Default for Config {
 }
 
 pub struct Sums {
-    config: Config,
-    remote: Remote,
+    pub(crate) config: Config,
+    pub(crate) remote: Remote,
     accounts: Arc<accounts::Reader>,
     files: files::Files,
     definitions: Definitions,
     wanted: Mutex<members::Wanted>,
     sharing: Mutex<members::Sharing>,
+    /// The turns of jobs that have more legs than one file takes. One reads while the other computes.
+    large_jobs: Semaphore,
 }
 
 impl Sums {
@@ -81,8 +91,10 @@ impl Sums {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let files = files::Files::new(remote.clone(), store, config.cache_bytes / 4 * 3);
-        let (definitions, (wanted, sharing)) = (Definitions::new(config.cache_bytes / 4), Default::default());
-        let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing });
+        let (definitions, (wanted, sharing)) =
+            (Definitions::new(config.cache_bytes / 4), Default::default());
+        let large_jobs = Semaphore::new(2);
+        let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing, large_jobs });
         let this = sums.clone();
         routes.handle_question(move |read: read::Read| {
             let this = this.clone();

@@ -6,17 +6,23 @@ use accounts::Family;
 use corvid::{Height, Span};
 use itertools::Itertools;
 use ledger::sums::{Number, Piece, Region};
-use ledger::{FileId, State, Task};
+use ledger::{FileId, State};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// During a backfill, sums are built whenever the index has gained so many events, and so many for each row of the members.
+/// A job seeks each wallet in each run. So it waits for merges while its blocks are in more runs than this, which merges never
+/// leave, unless it has few seeks all the same.
+pub const FEW_RUNS: usize = 32;
+const FEW_SEEKS: u64 = 1 << 18;
+
+/// During a backfill, sums are built whenever so few runs have so many more events, and so many for each row of the members.
+const WAVE_RUNS: usize = 4;
 const WAVE_EVENTS: u64 = 1 << 28;
 const WAVE_EVENTS_PER_ROW: u64 = 256;
 
 /// A merge of small files makes one at least this many times as large as each.
 const GROWTH: u64 = 3;
 
-/// The same where they have over a quarter of what a job holds. It leaves alone the parts of a job that has just been divided.
+/// The same where they have over a quarter of what a file holds. It leaves alone the files of one job.
 const LARGE_GROWTH: u64 = 6;
 
 /// What a file counts as beside its bytes, so that those with none are merged too.
@@ -25,10 +31,6 @@ const EMPTY_BYTES: u64 = 4096;
 /// A member's pieces in larger files are joined when there are so many in a row, of which none has over a quarter of the blocks.
 const LONG_ROW: usize = 8;
 const MOST_INPUTS: usize = 64;
-
-fn is_backfilling(view: &State) -> bool {
-    view.log.fresh_ranges().next().is_some() || view.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)))
-}
 
 /// The end of the settled blocks that follow one another from the first. W gets there once the archive has them.
 fn settled_end(view: &State) -> Height {
@@ -76,7 +78,7 @@ impl<'a> Plan<'a> {
         plan.build(end.min(settled_end(view)));
         plan.merge_small();
         plan.reclaim();
-        if !is_backfilling(view) {
+        if !view.is_backfilling() {
             plan.merge_rows();
         }
         plan
@@ -110,15 +112,24 @@ impl<'a> Plan<'a> {
         let (indexed, none) = (Span::new(span.start, indexed_end), Span::new(span.start, span.start));
         let is_short = |span: Span| span.is_empty() || events_in(view, span, short) < short;
         let wave = WAVE_EVENTS.max(WAVE_EVENTS_PER_ROW * rows);
-        if is_backfilling(view) && span.end == settled_end(view) {
-            if events_in(view, indexed, wave) >= wave { indexed } else { none }
+        if view.is_backfilling() && span.end == settled_end(view) {
+            let merged = self.in_first_runs(indexed, WAVE_RUNS);
+            if events_in(view, merged, wave) >= wave { merged } else { none }
         } else if is_short(span) {
             span
         } else if is_short(Span::new(indexed_end, span.end)) {
-            indexed
+            let runs = FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize);
+            if self.in_first_runs(indexed, runs) == indexed { indexed } else { none }
         } else {
             none
         }
+    }
+
+    /// The first blocks of `span` that are in no more than `count` runs.
+    fn in_first_runs(&self, span: Span, count: usize) -> Span {
+        let runs = self.view.accounts.of(self.family).by_id.values();
+        let starts = runs.filter_map(|run| run.cover_in(span).first()).map(|first| first.start);
+        Span::new(span.start, starts.sorted_unstable().nth(count).map_or(span.end, |end| end.max(span.start)))
     }
 
     fn open(&mut self, pieces: Vec<Piece>) {
@@ -142,11 +153,11 @@ impl<'a> Plan<'a> {
 
     /// The most of the smallest files that are worth merging, whatever they hold.
     fn merge_small(&mut self) {
-        let weight = |id: &FileId| self.bytes(*id) + EMPTY_BYTES.min(self.config.job_bytes as u64 / 64);
+        let weight = |id: &FileId| self.bytes(*id) + EMPTY_BYTES.min(self.config.file_bytes as u64 / 64);
         let (mut files, mut total, mut best) = (self.free().into_iter().sorted_by_key(weight).collect_vec(), 0, 0);
         for (count, file) in (1..).zip(&files) {
             total += weight(file);
-            let most = self.config.job_bytes as u64;
+            let most = self.config.file_bytes as u64;
             if total <= most && weight(file) * if total <= most / 4 { GROWTH } else { LARGE_GROWTH } <= total {
                 best = count;
             }
@@ -170,8 +181,9 @@ impl<'a> Plan<'a> {
     /// Such a merge is too large for one job, and is divided by member. So files get fewer members as they get more blocks.
     fn merge_rows(&mut self) {
         for row in std::mem::take(&mut self.rows).into_values().dedup() {
-            let is_full =
-                |id| self.view.sums.files[&id].region.is_of_one() && self.bytes(id) >= self.config.job_bytes as u64 / 4;
+            let is_full = |id| {
+                self.view.sums.files[&id].region.is_of_one() && self.bytes(id) >= self.config.file_bytes as u64 / 4
+            };
             let free = row
                 .into_iter()
                 .filter_map(|(span, file)| Some((span, file.filter(|&id| !is_full(id) && !self.taken.contains(&id))?)));
@@ -190,41 +202,4 @@ impl<'a> Plan<'a> {
             }
         }
     }
-}
-
-/// Cuts pieces, which are in order, into parts that weigh about `most`. A member's stay together, unless they weigh more.
-pub fn divide(pieces: &[(Piece, u64)], most: u64) -> Vec<Vec<Piece>> {
-    let (mut parts, mut room) = (Vec::<Vec<Piece>>::new(), None);
-    for own in pieces.chunk_by(|a, b| a.0.0 == b.0.0) {
-        let is_large = own.iter().map(|it| it.1).sum::<u64>() > most;
-        room = room.filter(|_| !is_large);
-        for some in own.chunks(if is_large { 1 } else { own.len() }) {
-            let weight = some.iter().map(|it| it.1).sum();
-            room = room.and_then(|room: u64| room.checked_sub(weight)).or_else(|| {
-                parts.push(Vec::new());
-                most.checked_sub(weight)
-            });
-            parts.last_mut().expect("one was begun").extend(some.iter().map(|it| it.0));
-        }
-        room = room.filter(|_| !is_large);
-    }
-    parts
-}
-
-/// Cuts a span into up to `count`, with about as many events in each.
-pub fn cut(view: &State, span: Span, count: u64) -> Vec<Span> {
-    let (step, mut events, mut borders) = (events_in(view, span, u64::MAX) / count + 1, 0, vec![span.start]);
-    for segment in view.log.segments_in(span) {
-        let own = locator::overlap(span, segment.span());
-        let more = events_in(view, own, u64::MAX);
-        let marks = (events / step + 1..=(events + more) / step).map(|nth| nth * step - events);
-        borders.extend(marks.map(|mark| own.start + mark * own.len() / more));
-        events += more;
-    }
-    borders.push(span.end);
-    borders.dedup();
-    if borders.len() == 2 && span.len() > 1 {
-        borders.insert(1, span.start + span.len() / 2);
-    }
-    borders.array_windows().map(|&[start, end]| Span::new(start, end)).collect()
 }

@@ -9,7 +9,7 @@ use crate::definition::{Definition, end_of};
 use crate::posting::{ItemPosting, Kind, Posting};
 use crate::section::{Malformed, rank};
 use accounts::{Leg, Role};
-use corvid::{Address, Height, PREFETCH_DISTANCE, U256, prefetch, token::Form};
+use corvid::{Address, Height, PREFETCH_DISTANCE, Span, U256, prefetch, token::Form};
 use foldhash::HashMap;
 use ledger::{Contracts, Ownership};
 
@@ -178,14 +178,14 @@ impl Posted<'_> {
 /// The tree, with what its leaves must add up to. It has about `leaf_legs` in each leaf.
 pub fn tree(
     (definition, apart): (&Definition, &[Address]),
-    legs: &Legs,
+    (legs, span): (&Legs, Span),
     leaf_legs: usize,
     contracts: &Contracts,
 ) -> Result<(Vec<u8>, Measure), Malformed> {
     let (mut packing, mut due) = (Packing::default(), OfLegs::default());
     legs.each(
-        definition,
-        apart,
+        (definition, apart),
+        span,
         #[inline(always)]
         |leg, stakes, is_apart| {
             due.add(&definition.stakes[stakes.clone()], leg, is_apart);
@@ -199,7 +199,7 @@ pub fn tree(
     }
     let sampled = SAMPLED.min(leaf_legs);
     let stored = packing.legs.iter().step_by(sampled).filter(|leg| leg.flags & IS_APART == 0);
-    let shape = Shape::cut(legs.span(), stored.map(|leg| leg.block).collect(), leaf_legs / sampled);
+    let shape = Shape::cut(span, stored.map(|leg| leg.block).collect(), leaf_legs / sampled);
     let (mut writer, (tokens, places)) = (TreeWriter::new(shape), packing.by_token());
     let mut posted =
         Posted { stakes: &definition.stakes, wide: &packing.wide, counted, own: Vec::new(), items: Vec::new() };

@@ -1,7 +1,7 @@
 //! Gives a question what the stored sums have of it. The holders of the files sum their parts.
 
 use super::Sums;
-use super::legs::{LEG_BYTES, events_in};
+use super::legs::LEG_BYTES;
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, Name};
 use crate::direct::{Direct, Room};
@@ -120,12 +120,6 @@ pub fn lacking(view: &State, key: Key, family: Family, span: Span) -> Vec<Span> 
     between(span, had.into_iter().flatten().map(|(span, _)| span))
 }
 
-/// Whether the certified blocks that a fund's stored sums lack have so many events.
-pub fn lacks(view: &State, key: Key, events: u64) -> bool {
-    let lacking = lacking(view, key, Family::Balances, Span::new(0, view.log.watermark_end()));
-    lacking.into_iter().map(|span| events_in(view, span, events)).sum::<u64>() >= events
-}
-
 impl Sums {
     /// For each definition. A wallet or a small fund lacks all of the span, at no cost.
     pub async fn read(
@@ -194,9 +188,7 @@ impl Sums {
         let focus = &Focus { kinds: Kinds::ALL, ..focus.clone() };
         let read = async |definitions, span| {
             let (accounts, extent) = (&*self.accounts, Extent { span, ..extent });
-            Direct { accounts, view, definitions, extent, focus, room: Room::default(), is_background: false }
-                .excerpts()
-                .await
+            Direct { accounts, view, definitions, extent, focus, room: Room::default() }.excerpts().await
         };
         let reads = reads.map(|(one, span)| read(one, span).boxed());
         let mut excerpts = try_join_all(reads.collect_vec()).await?.concat().concat();

@@ -142,7 +142,7 @@ impl jobs::Worker for Worker {
 
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
         let held: usize = running.iter().map(|it| it.1).sum();
-        running.is_empty() || held + job.1 <= self.0.config.job_bytes * runtime::cores()
+        running.is_empty() || held + job.1 <= self.0.config.file_bytes * runtime::cores()
     }
 
     async fn perform(&self, (job, _): Self::Job) -> Result<(), JobError> {

@@ -1,11 +1,12 @@
 //! Funds' stored sums, against the postings that are made directly from the index by account.
 
+mod waiting;
 mod world;
 
 use accounts::{Family, TokenRange, each_leg};
 use corvid::{Address, B256, Height, Span, U256};
 use holdings_index::definition::Definition;
-use holdings_index::direct;
+use holdings_index::direct::{Direct, Room};
 use holdings_index::gather::{Gatherer, Limits, Order};
 use holdings_index::order::{Detail, Extent, Focus};
 use holdings_index::posting::{Kind, Posting};
@@ -22,7 +23,14 @@ const FAMILIES: [Family; 2] = [Family::Balances, Family::Undecoded(DecoderVersio
 
 /// These chains are tiny, and should still have deep trees, divided jobs and merges of every kind.
 fn small() -> Config {
-    Config { small_fund_rows: 4, job_bytes: 64 << 10, leaf_legs: 16, scanned_events: 1000, ..Config::default() }
+    Config {
+        small_fund_rows: 4,
+        file_bytes: 64 << 10,
+        job_bytes: 256 << 10,
+        leaf_legs: 16,
+        scanned_events: 1000,
+        ..Config::default()
+    }
 }
 
 struct Trial {
@@ -127,7 +135,8 @@ impl Trial {
         for (fund, mut stored) in funds.chunks(1).zip(node.sums.read(&view, funds, extent, &Focus::ALL).await.unwrap())
         {
             let direct = async |span| {
-                direct::excerpts_in_background(&node.accounts, &view, fund, Extent { span, ..extent }).await
+                let (accounts, extent, room) = (&*node.accounts, Extent { span, ..extent }, Room::default());
+                Direct { accounts, view: &view, definitions: fund, extent, focus: &Focus::ALL, room }.excerpts().await
             };
             for &span in &stored.lacking {
                 stored.excerpts.extend(direct(span).await.unwrap().remove(0));
@@ -217,7 +226,7 @@ async fn a_small_fund_has_no_job_and_no_file() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_giant_is_built_in_jobs_that_fit_and_a_question_reads_little_of_it() {
-    let mut trial = Trial::new(4, Config { job_bytes: 256 << 10, cache_bytes: 0, ..small() }, 150).await;
+    let mut trial = Trial::new(4, Config { file_bytes: 256 << 10, cache_bytes: 0, ..small() }, 150).await;
     trial.import([("giant".into(), throughout(&trial.wallets))]);
     let giant = [trial.fund("giant")];
     trial.check(&giant, 3).await;
@@ -246,8 +255,17 @@ async fn a_giant_is_built_in_jobs_that_fit_and_a_question_reads_little_of_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_makes_several_files_of_what_it_has_read_once() {
+    let mut trial = Trial::new(13, Config { job_bytes: 64 << 20, ..small() }, 150).await;
+    let funds = trial.import_sizes(&[400, 30, 20, 10]);
+    trial.check(&funds, 6).await;
+    let files = trial.files();
+    assert!(files.iter().map(|file| file.epoch).counts().into_values().max() > Some(1), "{files:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn imports_and_a_tip_leave_few_files_and_an_import_writes_only_its_own_fund() {
-    let mut trial = Trial::new(5, Config { job_bytes: 4 << 20, scanned_events: 5000, ..small() }, 40).await;
+    let mut trial = Trial::new(5, Config { file_bytes: 4 << 20, scanned_events: 5000, ..small() }, 40).await;
     let mut funds = trial.import_sizes(&[300, 20]);
     trial.until_idle().await;
     let (before, written) = (trial.files(), trial.store.written.lock().len());
@@ -270,7 +288,7 @@ async fn imports_and_a_tip_leave_few_files_and_an_import_writes_only_its_own_fun
 #[tokio::test(flavor = "multi_thread")]
 async fn files_that_are_too_large_to_merge_whole_are_merged_by_member() {
     let mut trial =
-        Trial::new(6, Config { job_bytes: 48 << 10, leaf_legs: 256, scanned_events: 5000, ..small() }, 4).await;
+        Trial::new(6, Config { file_bytes: 48 << 10, leaf_legs: 256, scanned_events: 5000, ..small() }, 4).await;
     let funds = trial.import_sizes(&[6; 40]);
     while trial.end() < HISTORY {
         trial.grow(4).await;
@@ -283,7 +301,7 @@ async fn files_that_are_too_large_to_merge_whole_are_merged_by_member() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replaced_versions_keep_their_sums_within_a_bound_and_pinned_ones_always() {
-    let mut trial = Trial::new(7, Config { job_bytes: 4 << 20, least_replaced_rows: 45, ..small() }, 40).await;
+    let mut trial = Trial::new(7, Config { file_bytes: 4 << 20, least_replaced_rows: 45, ..small() }, 40).await;
     let mut versions = Vec::new();
     for wallets in trial.wallets.clone().chunks(20).take(10) {
         trial.import([("oak".into(), throughout(wallets))]);
@@ -320,7 +338,7 @@ async fn replaced_versions_keep_their_sums_within_a_bound_and_pinned_ones_always
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_busy_wallet_with_many_rows_is_not_stored_for_each() {
-    let config = Config { least_copied_legs: 4000, job_bytes: 256 << 10, ..small() };
+    let config = Config { least_copied_legs: 4000, file_bytes: 256 << 10, ..small() };
     let mut trial = Trial::new(8, config, 150).await;
     let (busy, quiet) = (trial.wallets[..2].to_vec(), trial.wallets[60..].to_vec());
     let own = |nth: usize| throughout(&quiet[6 * nth..6 * nth + 6]);
@@ -349,7 +367,7 @@ async fn a_busy_wallet_with_many_rows_is_not_stored_for_each() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_import_that_shares_a_busy_wallet_leaves_other_funds_their_sums() {
-    let mut trial = Trial::new(8, Config { least_copied_legs: 4000, job_bytes: 256 << 10, ..small() }, 150).await;
+    let mut trial = Trial::new(8, Config { least_copied_legs: 4000, file_bytes: 256 << 10, ..small() }, 150).await;
     let (busy, quiet) = (trial.wallets[0], trial.wallets[60..].to_vec());
     let rows = |nth: usize| throughout(&[&quiet[5 * nth..5 * nth + 5], &[busy]].concat());
     let member = |trial: &Trial, name: &str| {
@@ -426,7 +444,7 @@ async fn a_lost_file_is_summed_directly_until_it_has_been_built_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_discard_drops_the_sums_over_its_blocks_and_fences_their_jobs() {
-    let mut trial = Trial::new(10, Config { job_bytes: 4 << 20, ..small() }, 60).await;
+    let mut trial = Trial::new(10, Config { file_bytes: 4 << 20, ..small() }, 60).await;
     let mut funds = trial.import_sizes(&[100]);
     trial.until_idle().await;
     let (before, store) = (trial.files(), trial.store.clone());
@@ -445,7 +463,7 @@ async fn a_discard_drops_the_sums_over_its_blocks_and_fences_their_jobs() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_any_change_to_a_file_that_changes_what_it_gives() {
-    let mut trial = Trial::new(11, Config { job_bytes: 4 << 20, cache_bytes: 0, ..small() }, 10).await;
+    let mut trial = Trial::new(11, Config { file_bytes: 4 << 20, cache_bytes: 0, ..small() }, 10).await;
     let funds = trial.import_sizes(&[60]);
     trial.until_idle().await;
     let (view, [id]) = (trial.view(), trial.files().try_into().unwrap());

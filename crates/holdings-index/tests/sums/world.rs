@@ -104,8 +104,10 @@ impl World {
                     store.clone(),
                 );
             }
-            let (config, remote) =
-                (Config { builds: roles.worker, ..config.clone() }, Remote::new(ledger, peers, silence));
+            let (config, remote) = (
+                Config { builds: config.builds && roles.worker, ..config.clone() },
+                Remote::new(ledger, peers, silence),
+            );
             let sums = Sums::start(config, remote, store.clone(), accounts.clone(), &mut routes);
             nodes.push(Node { sums, accounts, _server: routes.serve(listener, &credentials).unwrap() });
         }

@@ -6,14 +6,13 @@ use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, holdings_of, memory, ready};
 use accounts::Family;
 use corvid::{Address, Span, U256};
-use holdings::{Cursor, HoldingsError, Limits, Subject};
+use holdings::{Cursor, HoldingsError, Subject};
 use holdings_index::definition::key_of_fund;
 use ledger::sums::{Member, SumsChange};
 use ledger::{Command, FundsVersion, Ownership};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 /// The fund "giant" has every wallet that was sampled. A third of them join, and a third leave.
 pub fn import_giant(trial: &Trial) -> Vec<Ownership> {
@@ -176,22 +175,6 @@ async fn while_many_funds_lack_sums_a_question_takes_those_that_come_after_it() 
         let expected = Naive::new(&stakes, &transfers).holdings(as_of.block);
         assert_eq!(holdings_of(&world.nodes[0], &as_of, &giant()).await, expected);
         assert_eq!(world.files_of_sums().iter().any(|file| store.files_read.lock().contains(file)), takes_sums);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn sums_that_do_not_come_are_waited_for_only_once() {
-    let mut trial = Trial::of_layout(124, false, Layout::Patient).await;
-    import_members(&trial, 70);
-    trial.world.backfill(4).await;
-    trial.world.index(&[Span::new(0, 4 * 64)], |_| ()).await;
-    let as_of = trial.world.as_of(4 * 64 - 1, FundsVersion(2));
-    let wallet = Subject::Wallet(Address::ZERO);
-    let [first, second] = ["quiet-0", "quiet-1"].map(|name| Subject::Fund(name.into()));
-    for (subject, waits) in [(wallet, false), (first, true), (second, false)] {
-        let started = Instant::now();
-        trial.world.nodes[0].holdings(&as_of, &subject).await.unwrap();
-        assert_eq!(started.elapsed() >= Limits::default().patience, waits, "{subject:?}");
     }
 }
 

@@ -112,7 +112,7 @@ impl Layout {
             builds,
             stranded,
             small_fund_rows: 8,
-            job_bytes: 256 << 10,
+            file_bytes: 256 << 10,
             leaf_legs: 64,
             scanned_events: 1000,
             least_copied_legs: 200,

@@ -6,7 +6,7 @@ use corvid::Span;
 use ledger::accounts::Family;
 use ledger::{Abi, Command, DecoderVersion, Decoding, Outcome, Refusal, Task, Work};
 
-const NEW: DecoderVersion = DecoderVersion(1);
+pub const NEW: DecoderVersion = DecoderVersion(1);
 const OLD_RUNS: Family = Family::Undecoded(DecoderVersion(0));
 
 /// W is at 128, in two segments, and one more range is pending.
@@ -20,7 +20,7 @@ fn with_new_abi() -> Fixture {
     ledger
 }
 
-fn decode(ledger: &mut Fixture, blocks: Span, events: u64) -> Result<Outcome, Refusal> {
+pub fn decode(ledger: &mut Fixture, blocks: Span, events: u64) -> Result<Outcome, Refusal> {
     let holder = ledger.acquire(Task::Decode(NEW, blocks));
     ledger.commit(
         &holder,

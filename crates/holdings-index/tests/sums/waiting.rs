@@ -1,0 +1,96 @@
+//! When a question waits for stored sums, and when it sums directly.
+
+use super::{Trial, small, throughout};
+use accounts::Family;
+use corvid::Span;
+use futures::FutureExt;
+use holdings_index::HoldingsError;
+use holdings_index::gather::{Gatherer, Limits};
+use holdings_index::sums::{Config, lacking};
+use holdings_index::waiting::Seeks;
+use ledger::sums::{Member, SumsChange};
+use ledger::{Command, DecoderVersion, Task, View};
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// With up to 20 runs, the sum of a fund of 5 wallets is short, and that of 300 is not.
+const SEEKS: Seeks = Seeks { short: 200, long: 1 << 20 };
+
+/// The fund "large", and so many of 5 wallets.
+fn import(trial: &Trial, others: usize) {
+    let others = (0..others).map(|nth| (format!("fund {nth}"), throughout(&trial.wallets[100 + nth..][..5])));
+    trial.import(others.chain([("large".into(), throughout(&trial.wallets))]));
+}
+
+fn gatherer(trial: &Trial, patience: Duration, seeks: Seeks) -> Gatherer {
+    let node = &trial.nodes[3];
+    Gatherer::new(node.accounts.clone(), node.sums.clone(), 1 << 20, Limits { patience, seeks, ..Limits::default() })
+}
+
+async fn ask(trial: &Trial, gatherer: &Gatherer, view: &View, fund: &str) -> Result<View, HoldingsError> {
+    gatherer.view_for(view, &trial.fund(fund), (trial.end() - 1, DecoderVersion(0))).await
+}
+
+/// A view in which the jobs of both families are open, and one is held.
+async fn until_under_way(trial: &Trial) -> View {
+    loop {
+        let view = trial.view();
+        let is_held = view.leases.iter().any(|lease| matches!(lease.task, Task::Sums(_)));
+        if is_held && view.families().into_keys().all(|family| view.sums.jobs.values().any(|it| it.family == family)) {
+            return view;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// No job is divided, so one that has begun stays under way until its files are let through.
+fn undivided() -> Config {
+    Config { small_fund_rows: 4, scanned_events: 1000, least_copied_legs: u64::MAX, ..Config::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_crowd_a_question_waits_for_its_job_unless_its_sum_is_short() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    let held = trial.store.gate.write().await;
+    import(&trial, 64);
+    let (view, hasty) = (until_under_way(&trial).await, gatherer(&trial, Duration::ZERO, SEEKS));
+    assert!(matches!(ask(&trial, &hasty, &view, "large").await, Err(HoldingsError::NotReady(_))));
+
+    let patient = gatherer(&trial, HOUR, SEEKS);
+    assert!(ask(&trial, &patient, &view, "fund 0").now_or_never().is_some());
+    let mut waiting = ask(&trial, &patient, &view, "large").boxed();
+    assert!((&mut waiting).now_or_never().is_none());
+    drop(held);
+    let (newer, key) = (waiting.await.unwrap(), trial.fund("large").key);
+    assert_eq!(lacking(&newer, key, Family::Balances, Span::new(0, trial.end())), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outside_a_crowd_only_a_long_sum_waits() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    let _held = trial.store.gate.write().await;
+    import(&trial, 3);
+    let view = until_under_way(&trial).await;
+    for (long, waits) in [(SEEKS.long, false), (200, true)] {
+        let patient = gatherer(&trial, HOUR, Seeks { long, ..SEEKS });
+        assert_eq!(ask(&trial, &patient, &view, "large").now_or_never().is_none(), waits);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sums_that_do_not_come_are_waited_for_only_once() {
+    let trial = Trial::new(20, Config { builds: false, ..small() }, 20).await;
+    import(&trial, 64);
+    let funds = &trial.view().funds;
+    let add = funds.iter(funds.version).map(|(name, rows)| {
+        let (key, rows) = (trial.fund(name).key, rows.len() as u32);
+        Member { key, name: name.into(), since: funds.version, rows, apart: Vec::new() }
+    });
+    trial.ledger.apply(Command::Sums(SumsChange::Members { remove: Vec::new(), add: add.collect() })).unwrap();
+    let view = trial.view();
+    assert!(ask(&trial, &gatherer(&trial, HOUR, SEEKS), &view, "large").now_or_never().is_none());
+    let gatherer = gatherer(&trial, Duration::from_millis(200), SEEKS);
+    assert!(ask(&trial, &gatherer, &view, "large").await.is_ok());
+    assert!(ask(&trial, &gatherer, &view, "large").now_or_never().is_some());
+}
