@@ -5,6 +5,7 @@
 //! any order. Nor does it know a token's rule: it keeps the event's form and both measures, and an answer picks.
 
 use crate::Amount;
+use accounts::Family;
 use corvid::{Height, U256, token::Form};
 use ledger::TokenRule;
 
@@ -29,6 +30,11 @@ impl Kind {
         use Kind::*;
         [In, Out, Internal, Joined, Left, Undecoded, Irregular]
     };
+
+    /// That of the counts of a family's events.
+    pub fn counted_in(family: Family) -> Self {
+        if family == Family::Balances { Kind::Irregular } else { Kind::Undecoded }
+    }
 
     /// Whether it stands for a transfer, and so counts from its own block.
     pub fn is_transfer(self) -> bool {

@@ -34,9 +34,6 @@ use turns::{Class, Turns};
 /// A scan of vast holes is planned before runs are waited for only if that seeks so few accounts, counted in each of the locator's runs.
 const PLANNED_SEEKS: usize = 256;
 
-/// Holes with so many events are vast. Any but a short scan of those is long, since many questions' scans would hold up the runs.
-const VAST_EVENTS: u64 = 1 << 24;
-
 /// How much a caller needs to know of the legs within a span. It may always be given single legs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Detail {
@@ -137,6 +134,8 @@ pub struct ReadConfig {
     pub silence: [Duration; 2],
     /// A scan of more pages than this for each store is long. The default takes each about a second.
     pub long_scan_pages: u64,
+    /// Holes with more events are vast. While runs are coming there, only a short scan is made: many questions' would hold them up.
+    pub vast_events: u64,
     /// How long a question waits for runs or for a long scan before it is told to ask again.
     pub patience: Duration,
     /// The runs' lists of emitters get a table once they cost more to read than so many of its facts.
@@ -149,6 +148,7 @@ impl Default for ReadConfig {
             cache_bytes: 256 << 20,
             silence: [120, 1500].map(Duration::from_millis),
             long_scan_pages: 2048,
+            vast_events: 1 << 24,
             patience: Duration::from_secs(5),
             least_table_cost: crate::emitters::table::LEAST_COST,
         }
@@ -170,6 +170,7 @@ pub(crate) struct Parts {
     pub recent: Recent,
     pub scanner: Scanner,
     pub waits: Waits,
+    vast_events: u64,
     pub memos: Memos,
     pub emitters: Emitters,
 }
@@ -184,7 +185,7 @@ impl Reader {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let ReadConfig { cache_bytes, silence, long_scan_pages, patience, least_table_cost } = config;
+        let ReadConfig { cache_bytes, silence, long_scan_pages, vast_events, patience, least_table_cost } = config;
         let share = |percent: u64| cache_bytes / 100 * percent;
         let small = Arc::new(SmallFiles::new(store.clone(), share(8)));
         let parts = Arc::new(Parts {
@@ -197,6 +198,7 @@ impl Reader {
             recent: Recent::new(store.clone(), share(55)),
             scanner: Scanner::new(store, share(5), long_scan_pages),
             waits: Waits::new(patience),
+            vast_events,
             memos: Memos::new(share(5)),
             emitters: Emitters::new(share(5), least_table_cost),
         });
@@ -248,7 +250,7 @@ impl Parts {
         let (mut patience, mut unreadable) = (self.waits.begin(family, span), Vec::new());
         loop {
             let (small, large) = self.recent.split(&view, &holes(&view, family, span, &unreadable))?;
-            let is_vast = class != Class::Background && is_vast(&view, &large);
+            let is_vast = class != Class::Background && exceed(&view, &large, self.vast_events);
             let plan = || self.plan_scan(&view, family, &accounts, large.clone(), class).boxed();
             // To plan it is long work already, if the locator has many runs.
             let is_put_off = is_vast && accounts.addresses.len() * view.locator.by_id.len() > PLANNED_SEEKS;
@@ -292,9 +294,9 @@ impl Parts {
     }
 }
 
-fn is_vast(view: &State, holes: &Spans) -> bool {
+fn exceed(view: &State, holes: &Spans, events: u64) -> bool {
     let mut segments = holes.0.iter().flat_map(|&hole| view.log.segments_in(hole));
-    segments.try_fold(VAST_EVENTS, |left, segment| left.checked_sub(segment.summary.stored_events)).is_none()
+    segments.try_fold(events, |left, segment| left.checked_sub(segment.summary.stored_events)).is_none()
 }
 
 /// The blocks of `span` that no run covers but the `unreadable`.

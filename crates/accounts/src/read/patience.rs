@@ -88,12 +88,15 @@ impl Patience<'_> {
             return Waited::NoneComing;
         }
         let (before, mut newer) = (owed(view), view.clone());
-        while Instant::now() < self.deadline {
+        loop {
             if !move_on(remote, &mut newer, self.span) || !is_built(&newer, self.family, self.span) {
                 return Waited::NoneComing;
             }
-            if owed(&newer) < before {
-                self.has_seen_some_come = true;
+            let has_come = owed(&newer) < before;
+            self.has_seen_some_come |= has_come;
+            if self.deadline <= Instant::now() {
+                break;
+            } else if has_come {
                 return Waited::Came(newer);
             }
             sleep(POLL_INTERVAL).await;

@@ -259,6 +259,18 @@ async fn holes_that_one_question_waited_for_in_vain_hold_up_no_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn vast_holes_are_not_scanned_while_runs_are_coming() {
+    for (vast_events, is_refused) in [(1000, true), (u64::MAX, false)] {
+        let world = World::new(40, ReadConfig { vast_events, patience: MOMENT, ..ReadConfig::default() }).await;
+        let (view, family, span) = (world.view(), Family::Balances, windows(0, 40));
+        let accounts = world.accounts(&view, family).await;
+        world.index(&[windows(0, 1)], 0, None).await;
+        let found = world.forgetful.read(&view, family, &accounts[..1], all_legs(span)).await;
+        assert_eq!(found.err(), is_refused.then_some(ReadError::NotReady(span)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_job_and_a_scan_that_is_not_long_are_never_refused() {
     let medium = ReadConfig { patience: MOMENT, ..ReadConfig::default() };
     for (config, is_job) in [(impatient(MOMENT), true), (medium, false)] {

@@ -4,12 +4,22 @@ use crate::order::{Detail, Extent};
 use crate::posting::{ItemPosting, Posting};
 use crate::section::{SectionWriter, rank};
 use bytes::Bytes;
-use corvid::{Address, U256};
+use corvid::{Address, PREFETCH_DISTANCE, U256, prefetch};
 
 struct Draft {
     token: Address,
     item: Option<U256>,
     posting: Posting,
+}
+
+impl Draft {
+    /// It lies in up to three lines of the cache.
+    #[inline(always)]
+    fn prefetch(&self) {
+        prefetch(&self.token);
+        prefetch(&self.item);
+        prefetch(&self.posting);
+    }
 }
 
 pub struct Drafts {
@@ -46,10 +56,20 @@ impl Drafts {
         order.sort_unstable();
         let draft = |place: &u64| &drafts[*place as u32 as usize];
         let (mut writer, mut own, mut items) = (SectionWriter::new(extent.span.start), Vec::new(), Vec::new());
-        for close in order.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
-            close.sort_by_key(|it| rank(&draft(it).token));
-            for same in close.chunk_by(|a, b| draft(a).token == draft(b).token) {
-                for &Draft { item, posting, .. } in same.iter().map(draft) {
+        let (mut later, mut close) = (order.iter().skip(PREFETCH_DISTANCE), Vec::new());
+        for places in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+            close.clear();
+            let (first, mut is_one_token) = (&draft(&places[0]).token, true);
+            for place in places {
+                later.next().map(draft).into_iter().for_each(Draft::prefetch);
+                is_one_token &= rank(&draft(place).token) == rank(first);
+                close.push(draft(place));
+            }
+            if !is_one_token {
+                close.sort_by_key(|it| rank(&it.token));
+            }
+            for same in close.chunk_by(|a, b| is_one_token || a.token == b.token) {
+                for &&Draft { item, posting, .. } in same {
                     match item {
                         Some(id) => items.push((id, posting)),
                         None => own.push(posting),
@@ -59,7 +79,7 @@ impl Drafts {
                     add_up(extent, &mut own, |_| (), |it| it);
                     add_up(extent, &mut items, |it: &ItemPosting| it.0, |it| &mut it.1);
                 }
-                writer.push(&draft(&same[0]).token, &own, &items);
+                writer.push(&same[0].token, &own, &items);
                 own.clear();
                 items.clear();
             }

@@ -12,6 +12,7 @@ use crate::HoldingsError;
 use crate::cpu;
 use crate::definition::{Definition, end_of};
 use crate::order::{Detail, Extent, Focus, Kinds};
+use crate::posting::Kind;
 use crate::section::Excerpt;
 use accounts::format::{Slice, shard_of};
 use accounts::{TokenRange, Want};
@@ -78,6 +79,10 @@ struct Terms {
 }
 
 impl Terms {
+    fn counted(&self) -> Kind {
+        Kind::counted_in(self.extent.family)
+    }
+
     /// Whether a leg in the span can have a wanted posting for this stake.
     fn concerns(&self, stake: &Ownership) -> bool {
         self.extent.span.start < end_of(stake) && stake.from_block <= self.focus.until

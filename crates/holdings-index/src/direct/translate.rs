@@ -4,7 +4,7 @@
 //! takes whenever it leaves. An event that names wallets counts once, from the first block at which any of them is owned.
 
 use super::drafts::Drafts;
-use super::repeats::{Repeats, Seen};
+use super::repeats::{Internal, Lots, Naming, Sides};
 use super::threads::share;
 use super::{Terms, Window};
 use crate::definition::{Definition, end_of};
@@ -35,31 +35,36 @@ pub fn add(
 ) -> Result<Vec<Excerpt>, HoldingsError> {
     let tasks = tasks(definition, window, terms);
     let bytes: usize = tasks.iter().map(|&(_, nth)| window.slices[nth].2.bytes()).sum();
-    let threads = (bytes / terms.room.bytes_per_thread).clamp(1, most_threads);
-    let repeats = repeats(&tasks, window, terms, threads)?;
-    let drafted = share(threads.min(tasks.len()), tasks.iter(), |tasks| {
-        let (drafts, (carried, contested)) = (Drafts::new(terms.extent, terms.room.drafts), Default::default());
-        let mut drafting = Drafting { terms, repeats: &repeats, stakes: &[], drafts, carried, contested };
+    let most_threads = (bytes / terms.room.bytes_per_thread).clamp(1, most_threads);
+    let (threads, has_several) =
+        (most_threads.min(tasks.len().max(1)), !tasks.iter().map(|it| it.0[0].wallet).all_equal());
+    let internal = if has_several { internal(&tasks, window, terms, threads)? } else { Internal::default() };
+    let drafted = share(threads, tasks.iter(), |tasks| {
+        let (drafts, named) = (Drafts::new(terms.extent, terms.room.drafts), has_several.then(|| Lots::new(threads)));
+        let mut drafting =
+            Drafting { terms, internal: &internal, stakes: &[], drafts, carried: HashMap::default(), named };
         for &(stakes, nth) in tasks {
             drafting.turn_to(stakes);
             window.visit(nth, &mut drafting)?;
         }
         drafting.turn_to(&[]);
-        Ok::<_, HoldingsError>(drafting)
+        Ok::<_, HoldingsError>((drafting.drafts, drafting.named))
     });
-    let mut drafted: Vec<Drafting<'_>> = drafted.into_iter().try_collect()?;
-    let contested = drafted.iter_mut().flat_map(|it| std::mem::take(&mut it.contested));
-    let winners = contested.sorted_unstable_by_key(|it| (it.0, it.2.effective)).dedup_by(|a, b| a.0 == b.0);
-    winners.for_each(|(_, token, posting)| drafted[0].drafts.push(token, None, posting));
+    let (mut drafts, named): (Vec<_>, Vec<_>) = drafted.into_iter().try_collect()?;
+    if let Some(named) = named.into_iter().collect::<Option<Vec<_>>>() {
+        Lots::each_event(&named, &mut drafts, |drafts, &Naming { position, effective, token, form }| {
+            drafts.push(token, None, Posting::one_event(terms.counted(), form, position.block, effective));
+        });
+    }
 
-    let finish = |all: &mut dyn Iterator<Item = Drafting<'_>>| all.flat_map(|it| it.drafts.finish()).collect_vec();
-    let sections = share(drafted.len(), drafted.into_iter(), finish).into_iter().flatten();
+    let finish = |all: &mut dyn Iterator<Item = Drafts>| all.flat_map(Drafts::finish).collect_vec();
+    let sections = share(threads, drafts.into_iter(), finish).into_iter().flatten();
     let known = earlier.len();
     earlier.extend(sections.map(|section| Excerpt { section, sources: terms.extent.span }));
     if terms.extent.detail == Detail::Legs || earlier.len() <= known.max(1) {
         return Ok(earlier);
     }
-    Ok(combined(&earlier, terms.extent, threads)?)
+    Ok(combined(&earlier, terms.extent, most_threads)?)
 }
 
 fn tasks<'a>(definition: &'a Definition, window: &Window, terms: &Terms) -> Vec<Task<'a>> {
@@ -76,20 +81,20 @@ fn tasks<'a>(definition: &'a Definition, window: &Window, terms: &Terms) -> Vec<
     tasks
 }
 
-fn repeats(tasks: &[Task<'_>], window: &Window, terms: &Terms, threads: usize) -> Result<Repeats, HoldingsError> {
-    let has_sides = terms.extent.detail != Detail::Net && terms.focus.kinds.transfers;
-    if !(has_sides || terms.focus.kinds.counts) || tasks.iter().map(|(stakes, _)| stakes[0].wallet).all_equal() {
-        return Ok(Repeats::default());
+/// None, unless internal transfers are told from others.
+fn internal(tasks: &[Task<'_>], window: &Window, terms: &Terms, threads: usize) -> Result<Internal, HoldingsError> {
+    if terms.extent.detail == Detail::Net || !terms.focus.kinds.transfers || terms.extent.family != Family::Balances {
+        return Ok(Internal::default());
     }
-    let seen = share(threads, tasks.iter(), |tasks| {
-        let mut noting = Noting { stakes: &[], has_sides, seen: Seen::new(threads) };
+    let sides = share(threads, tasks.iter(), |tasks| {
+        let mut noting = Noting { stakes: &[], sides: Sides::new(threads) };
         for &(stakes, nth) in tasks {
             noting.stakes = stakes;
             window.visit(nth, &mut noting)?;
         }
-        Ok::<_, HoldingsError>(noting.seen)
+        Ok::<_, HoldingsError>(noting.sides)
     });
-    Ok(Repeats::among(seen.into_iter().try_collect()?, threads))
+    Ok(Internal::among(&sides.into_iter().collect::<Result<Vec<_>, _>>()?))
 }
 
 /// An excerpt for each of some ranges of tokens.
@@ -139,25 +144,18 @@ fn next_at(stakes: &[Ownership], block: Height) -> usize {
     stakes.partition_point(|stake| end_of(stake) <= block)
 }
 
-/// The first pass, which looks for [`Repeats`].
+/// A first pass, which looks for [`Internal`] transfers.
 struct Noting<'a> {
     stakes: &'a [Ownership],
-    /// Whether internal transfers are told from others.
-    has_sides: bool,
-    seen: Seen,
+    sides: Sides,
 }
 
 impl Visitor for Noting<'_> {
     #[inline]
     fn leg(&mut self, &Leg { position, role, .. }: &Leg) {
         let next = || self.stakes.get(next_at(self.stakes, position.block));
-        let counts = match role {
-            Role::Named => next().is_some(),
-            Role::Received | Role::Sent => self.has_sides && next().is_some_and(|it| it.from_block <= position.block),
-            Role::ToSelf => false,
-        };
-        if counts {
-            self.seen.add(position, role);
+        if matches!(role, Role::Received | Role::Sent) && next().is_some_and(|it| it.from_block <= position.block) {
+            self.sides.add(position, role);
         }
     }
 
@@ -167,17 +165,17 @@ impl Visitor for Noting<'_> {
 /// A token, its item, and the form of its events.
 type Measured = (Address, Option<U256>, Form);
 
-/// The second pass, which makes the postings.
+/// The pass that makes the postings.
 struct Drafting<'a> {
     terms: &'a Terms,
-    repeats: &'a Repeats,
+    internal: &'a Internal,
     /// Those of the wallet that is being visited. Their *edges* are their starts and ends, which are numbered in order.
     stakes: &'a [Ownership],
     drafts: Drafts,
     /// The sums of the wallet's legs, by the first wanted edge that comes after them.
     carried: HashMap<(Measured, usize), Posting>,
-    /// The counts of events that name other wallets too.
-    contested: Vec<(Position, Address, Posting)>,
+    /// The events that may name other wallets too. `None` if there is only one.
+    named: Option<Lots<Naming>>,
 }
 
 impl<'a> Drafting<'a> {
@@ -202,7 +200,7 @@ impl<'a> Drafting<'a> {
         let next = next_at(self.stakes, block);
         let is_owned = self.stakes.get(next).is_some_and(|stake| stake.from_block <= block);
         let change = if role == Role::Sent { Posting { amount: -amount, count: -count, ..posting } } else { posting };
-        let is_internal = || position.is_some_and(|it| self.repeats.is_internal(it));
+        let is_internal = || position.is_some_and(|it| self.internal.has(it));
         let own = match (role, extent.detail) {
             _ if !is_owned || !self.terms.focus.kinds.transfers => None,
             (_, Detail::Net) => (role != Role::ToSelf).then_some(change),
@@ -227,12 +225,10 @@ impl<'a> Drafting<'a> {
     fn count(&mut self, token: Address, position: Option<Position>, posting: Posting) {
         let next = self.stakes.get(next_at(self.stakes, posting.source));
         let Some(stake) = next.filter(|_| self.terms.focus.kinds.counts) else { return };
-        let kind = if self.terms.extent.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded };
-        let posting =
-            Posting { kind, effective: posting.source.max(stake.from_block), amount: Amount::ZERO, ..posting };
-        match position.filter(|&it| self.repeats.names_several(it)) {
-            Some(position) => self.contested.push((position, token, posting)),
-            None => self.drafts.push(token, None, posting),
+        let (kind, effective) = (self.terms.counted(), posting.source.max(stake.from_block));
+        match self.named.as_mut().zip(position) {
+            Some((named, position)) => named.add(Naming { position, effective, token, form: posting.form }),
+            None => self.drafts.push(token, None, Posting { kind, effective, amount: Amount::ZERO, ..posting }),
         }
     }
 

@@ -19,12 +19,9 @@ pub(crate) fn with_addresses(
     }
     let head = SectionHead::read(section)?;
     let (mut entries, mut writer) = (head.entries(), SectionWriter::with_room(head.origin, 2 * section.len()));
-    let mut ahead = head.entries();
-    for _ in 0..PREFETCH_DISTANCE {
-        prefetch_next(&mut ahead, contracts)?;
-    }
+    let mut ahead = Ahead::new(&head, contracts)?;
     while let Some(entry) = entries.take()? {
-        prefetch_next(&mut ahead, contracts)?;
+        ahead.step()?;
         let token = entry.token_in(contracts)?;
         if is_wanted(&token) {
             writer.push_entry(&token, None, &entry);
@@ -33,10 +30,20 @@ pub(crate) fn with_addresses(
     Ok(writer.finish())
 }
 
-#[inline(always)]
-fn prefetch_next(entries: &mut Entries<'_>, contracts: &Contracts) -> Result<(), Malformed> {
-    if let Some(token) = entries.take()?.and_then(|entry| contracts.get(entry.id()?)) {
-        prefetch(token);
+/// Asks for the addresses of a section's tokens some entries before they are read.
+pub(super) struct Ahead<'a>(Entries<'a>, &'a Contracts);
+
+impl<'a> Ahead<'a> {
+    pub fn new(head: &SectionHead<'a>, contracts: &'a Contracts) -> Result<Self, Malformed> {
+        let mut ahead = Self(if head.has_ids { head.entries() } else { Entries { rest: &[] } }, contracts);
+        (0..PREFETCH_DISTANCE).try_for_each(|_| ahead.step()).map(|()| ahead)
     }
-    Ok(())
+
+    #[inline(always)]
+    pub fn step(&mut self) -> Result<(), Malformed> {
+        if let Some(token) = self.0.take()?.and_then(|entry| self.1.get(entry.id()?)) {
+            prefetch(token);
+        }
+        Ok(())
+    }
 }

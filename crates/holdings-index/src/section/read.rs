@@ -1,6 +1,7 @@
 //! Walks a section's entries. Each has its length, so only the wanted ones are decoded.
 
 use super::codec::{take_item_id, take_posting, take_varint};
+use super::ids::Ahead;
 use super::{Excerpt, FLAG_BITS, HALF_BYTES, HAS_IDS, HAS_TABLE, Malformed, TABLE_BYTES, put_origin, rank, table_of};
 use crate::posting::{ItemPosting, Posting};
 use accounts::token_range::{FINEST, TokenRange, finest_of};
@@ -218,7 +219,9 @@ pub(crate) fn each_stored_posting(
     }
     let head = SectionHead::read(section)?;
     let (mut entries, mut last, mut ends) = (head.entries(), None, [0; FINEST]);
+    let mut ahead = Ahead::new(&head, contracts)?;
     while let Some(entry) = entries.take()? {
+        ahead.step()?;
         let token = entry.token_in(contracts)?;
         if last.replace(rank(&token)) >= Some(rank(&token)) {
             return Err(Malformed);

@@ -90,7 +90,7 @@ impl Legs {
 
     /// The kind of the family's counts.
     pub fn counted(&self) -> Kind {
-        if self.family == Family::Balances { Kind::Irregular } else { Kind::Undecoded }
+        Kind::counted_in(self.family)
     }
 
     /// Reads wallets from the index: those at `places`, about `step` at a time. No wallet gives many more than `most_legs`.

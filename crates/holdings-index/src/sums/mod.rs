@@ -91,8 +91,7 @@ impl Sums {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let files = files::Files::new(remote.clone(), store, config.cache_bytes / 4 * 3);
-        let (definitions, (wanted, sharing)) =
-            (Definitions::new(config.cache_bytes / 4), Default::default());
+        let (definitions, (wanted, sharing)) = (Definitions::new(config.cache_bytes / 4), Default::default());
         let large_jobs = Semaphore::new(2);
         let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing, large_jobs });
         let this = sums.clone();
