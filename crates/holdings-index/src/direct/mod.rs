@@ -31,9 +31,13 @@ const READS_AT_ONCE: usize = 8;
 /// Wallets are read in the order of so many bits of their shards, so that no shard is gone through for many reads.
 const SHARD_BITS: u8 = 16;
 
-/// Questions take turns to hold a window with more than this.
-const LARGE_WINDOW_BYTES: usize = 16 << 20;
-static LARGE_WINDOWS: Semaphore = Semaphore::const_new(2);
+/// Questions take turns to hold a window with more than the first of these. Those past the second have turns of their own, so
+/// that an ordinary fund never waits for a giant.
+const LARGE_WINDOW_BYTES: [usize; 2] = [16 << 20, 64 << 20];
+static LARGE_WINDOWS: [Semaphore; 2] = [Semaphore::const_new(4), Semaphore::const_new(2)];
+
+/// With its place in those.
+type Turn = (usize, SemaphorePermit<'static>);
 
 /// How much is worked on at once.
 #[derive(Clone, Copy, Debug)]
@@ -96,7 +100,7 @@ struct Window {
     contracts: Vec<Contracts>,
     want: Want,
     bytes: usize,
-    _turn: Option<SemaphorePermit<'static>>,
+    _turn: Option<Turn>,
 }
 
 enum Attempt {
@@ -104,7 +108,7 @@ enum Attempt {
     /// It would take about so many bytes.
     Exceeds(usize),
     /// It is given up meanwhile, since reads that were left standing could hold up those whose turn it is.
-    NeedsTurn,
+    NeedsTurn(usize),
 }
 
 impl Direct<'_> {
@@ -194,7 +198,10 @@ impl Direct<'_> {
                 Attempt::Exceeds(bytes) => {
                     want.span = first_of(want.span, want.span.len() / (bytes / self.room.window_bytes + 1) as u64)
                 }
-                Attempt::NeedsTurn => turn = LARGE_WINDOWS.acquire().await.ok(),
+                Attempt::NeedsTurn(size) => {
+                    drop(turn);
+                    turn = LARGE_WINDOWS[size].acquire().await.ok().map(|it| (size, it));
+                }
             }
         }
     }
@@ -203,7 +210,7 @@ impl Direct<'_> {
         &self,
         wallets: &[Address],
         want: &Want,
-        turn: &mut Option<SemaphorePermit<'static>>,
+        turn: &mut Option<Turn>,
     ) -> Result<Attempt, HoldingsError> {
         let (Self { accounts, view, .. }, family) = (self, self.extent.family);
         let read = |start: usize| {
@@ -228,9 +235,10 @@ impl Direct<'_> {
             if done < wallets.len() && window.bytes > self.room.window_bytes && want.span.len() > 1 {
                 return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + self.room.window_bytes / 2));
             }
-            if window.bytes > LARGE_WINDOW_BYTES && turn.is_none() {
-                let Ok(free) = LARGE_WINDOWS.try_acquire() else { return Ok(Attempt::NeedsTurn) };
-                *turn = Some(free);
+            let size = LARGE_WINDOW_BYTES.iter().rposition(|&least| window.bytes > least);
+            if let Some(size) = size.filter(|&size| turn.as_ref().is_none_or(|(held, _)| *held < size)) {
+                let Ok(free) = LARGE_WINDOWS[size].try_acquire() else { return Ok(Attempt::NeedsTurn(size)) };
+                *turn = Some((size, free));
             }
         }
         Ok(Attempt::Read(window))

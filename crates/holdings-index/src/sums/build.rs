@@ -12,7 +12,7 @@ use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::sums::{Member, Piece, Region, SumsChange};
-use ledger::{File, Grant, State, View};
+use ledger::{File, Grant, View};
 use std::sync::Arc;
 use store::blocking;
 use tokio::sync::{Semaphore, SemaphorePermit};
