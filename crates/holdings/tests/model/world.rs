@@ -449,7 +449,14 @@ impl World {
             files.push((name, file));
         }
         grant.commit(self.store.put(files, Priority::Bulk).await.unwrap(), Work::Decode(decodings)).await.unwrap();
-        assert_eq!(self.view().decoders.active, version);
+        let taken_over = async {
+            while self.view().decoders.active != version {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), taken_over)
+            .await
+            .expect("it takes over once it has funds' sums");
     }
 
     /// Every store reports its copy of a file lost.
