@@ -123,7 +123,7 @@ fn main() -> Result<()> {
             };
             let parts = built.iter().map(part).collect::<Result<Vec<_>, _>>()?;
             let start = ProcessTime::now();
-            shards.push(format::merge(&parts, shape, nth, &contracts)?.files);
+            shards.push(format::merge(parts, shape, nth, &contracts)?.files);
             nanos += start.elapsed().as_nanos() as f64;
         }
         let merged = Run::put(&shelf, shape, shards)?;

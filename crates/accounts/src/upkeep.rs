@@ -17,16 +17,22 @@ use store::Store;
 /// For each worker core, the memory of the legs that make one run. A second run fills while that is written.
 const RUN_BYTES_PER_CORE: u64 = 128 << 20;
 
+/// The same on a machine with memory to spare. Fewer runs have fewer bytes, and are merged in fewer reads.
+const MOST_RUN_BYTES_PER_CORE: u64 = 384 << 20;
+
 /// A run with fewer legs is one file, however many stores there are. Most such runs are the tip's, and soon merged.
 const LEAST_SHARDED_LEGS: u64 = 1 << 16;
 
 const MERGES: MergePolicy = MergePolicy { large_entries: 4 << 20, growth: 8, urgent_runs: 20 };
 
 /// The inputs that one shard of a merge reads at once.
-const PARTS_AT_ONCE: usize = 8;
+const PARTS_AT_ONCE: usize = 16;
+
+/// A merge of so many inputs makes shards of twice the size, so that it reads each in larger parts.
+const MANY_INPUTS: usize = 64;
 
 /// For the directories of a merge's inputs, each of which serves several of its shards.
-const CACHE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
 
 /// The settings of a node that gives so many cores to ingest.
 pub fn upkeep_config(workers: usize) -> runs::Config {
@@ -34,12 +40,19 @@ pub fn upkeep_config(workers: usize) -> runs::Config {
         threads: workers,
         runs_at_once: 1,
         run_weight: RUN_BYTES_PER_CORE * workers as u64,
-        longest_wait: Duration::from_secs(20),
+        longest_wait: Duration::from_secs(60),
         patience: Duration::from_secs(30),
         quiet: Duration::from_secs(1),
         merges: MERGES,
         computes_in_place: false,
     }
+}
+
+/// The same for a node that has `spare_bytes` of memory beyond what it must have. Its two runs take half of those at most.
+pub fn roomy_upkeep_config(workers: usize, spare_bytes: u64) -> runs::Config {
+    let usual = upkeep_config(workers);
+    let run_weight = (usual.run_weight + spare_bytes / 4).min(MOST_RUN_BYTES_PER_CORE * workers as u64);
+    runs::Config { run_weight, ..usual }
 }
 
 /// See [`runs::backlog`].
@@ -168,8 +181,8 @@ impl runs::Batch<Family> for Batch {
 }
 
 /// The fewest bits for the shards of a run with so many legs.
-fn least_shard_bits(view: &State, legs: u64) -> u8 {
-    if legs < LEAST_SHARDED_LEGS { 0 } else { runs::owner_bits(view) }
+fn least_shard_bits(owner_bits: u8, legs: u64) -> u8 {
+    if legs < LEAST_SHARDED_LEGS { 0 } else { owner_bits }
 }
 
 impl runs::Index for Upkeep {
@@ -234,11 +247,11 @@ impl runs::Index for Upkeep {
         Ok(batches)
     }
 
-    fn build(view: &State, Spans(cover): Spans, batches: Vec<Batch>) -> Result<Built, Error> {
+    fn build(view: &State, Spans(cover): Spans, batches: Vec<Batch>, owner_bits: u8) -> Result<Built, Error> {
         let measured = Vec::from_iter(batches.iter().filter_map(|batch| batch.measured));
         let expected: Fingerprint = batches.iter().map(|batch| batch.legs.fingerprint).sum();
         let (batches, contracts) = (batches.into_iter().map(|batch| batch.legs).collect(), view.contracts.version());
-        let (shape, built) = format::build(batches, least_shard_bits(view, expected.count), &view.contracts)?;
+        let (shape, built) = format::build(batches, least_shard_bits(owner_bits, expected.count), &view.contracts)?;
         let checksum = Some(built.read_back).filter(|&it| it == expected).ok_or(Error::ReadBack)?;
         let work = move |shards| {
             let runs = RunWork::Run(Run { cover: cover.clone(), shape, shards, checksum });
@@ -249,8 +262,9 @@ impl runs::Index for Upkeep {
 
     fn merged_shape(view: &State, inputs: &[&Run], shard_bits: u8, _: &MergePolicy) -> Option<Shape> {
         let files = inputs.iter().flat_map(|run| &run.shards).filter_map(|&id| view.files.get(id));
-        let least = least_shard_bits(view, inputs.iter().map(|run| run.checksum.count).sum());
-        Some(format::shape_for(files.map(|file| file.bytes).sum(), shard_bits.max(least)))
+        let least = least_shard_bits(runs::owner_bits(view), inputs.iter().map(|run| run.checksum.count).sum());
+        let bytes = files.map(|file| file.bytes).sum::<u64>() >> u8::from(inputs.len() >= MANY_INPUTS);
+        Some(format::shape_for(bytes, shard_bits.max(least)))
     }
 
     async fn merge(&self, view: &State, family: Family, merge: &Merge<Fingerprint>, nth: u32) -> Result<Built, Error> {
@@ -263,10 +277,12 @@ impl runs::Index for Upkeep {
                 false => Error::Unavailable(error.to_string()),
             })
         };
-        let reads = Vec::from_iter(merge.inputs.iter().map(|input| part(&runs.by_id[input]).boxed()));
-        let parts: Vec<_> = stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect().boxed().await?;
+        let mut reads = Vec::from_iter(merge.inputs.iter().map(|input| part(&runs.by_id[input]).boxed()));
+        // So that the shards of one merge do not all turn to the same store at once.
+        reads.rotate_left((jobs::scatter(nth) % merge.inputs.len() as u64) as usize);
+        let parts: Vec<_> = stream::iter(reads).buffer_unordered(PARTS_AT_ONCE).try_collect().boxed().await?;
         let (dictionary, contracts) = (view.contracts.clone(), view.contracts.version());
-        let built = self.runs.compute(move || format::merge(&parts, shape, nth, &dictionary)).await?;
+        let built = self.runs.compute(move || format::merge(parts, shape, nth, &dictionary)).await?;
         let work = move |files: Vec<_>| {
             let runs = RunWork::Shard(files[0], built.read_back);
             Work::Accounts(Box::new(AccountsWork { runs, contracts, measured: Vec::new() }))

@@ -50,6 +50,8 @@ pub struct Config {
     pub signers: Vec<Url>,
     /// The cores that this node gives to ingest. 0 for a node without the worker role.
     pub workers: usize,
+    /// The memory that its machine has for it beyond its allowance.
+    pub spare_bytes: u64,
     /// Whether this node reports new checkpoints to the ledger. Set it on every node with the ledger role.
     pub watch_checkpoints: bool,
     /// Whether to ask for packed blocks, as it does by default.
@@ -160,9 +162,8 @@ pub fn start(
     locator: Arc<Locator>,
     audited: Audited,
 ) -> io::Result<Arc<Ingest>> {
-    let start_accounts =
-        || accounts::Upkeep::start(accounts::upkeep_config(config.workers), ledger.clone(), store.clone());
-    let accounts = (config.workers > 0).then(start_accounts);
+    let upkeep = accounts::roomy_upkeep_config(config.workers, config.spare_bytes);
+    let accounts = (config.workers > 0).then(|| accounts::Upkeep::start(upkeep, ledger.clone(), store.clone()));
     let ingest = Ingest::new(Parts {
         locator: Some(locator),
         accounts,

@@ -57,7 +57,7 @@ impl Default for Config {
             builds: false,
             threads: 1,
             run_entries: 24 << 20,
-            longest_wait: Duration::from_secs(20),
+            longest_wait: Duration::from_secs(60),
             patience: Duration::from_secs(30),
             quiet: Duration::from_secs(10),
             silence: Duration::from_millis(50),

@@ -98,8 +98,8 @@ impl runs::Index for Locator {
         Ok(vec![self.upkeep.compute(move || Batch::new(span, &keys)).await])
     }
 
-    fn build(view: &State, Spans(cover): Spans, batches: Vec<Batch>) -> Result<Built, Error> {
-        let batch::Built { shape, checksum, shards } = batch::build(batches, owner_bits(view))?;
+    fn build(_: &State, Spans(cover): Spans, batches: Vec<Batch>, owner_bits: u8) -> Result<Built, Error> {
+        let batch::Built { shape, checksum, shards } = batch::build(batches, owner_bits)?;
         let work = move |shards| Work::Locate(RunWork::Run(Run { cover: cover.clone(), shape, shards, checksum }));
         Ok(Built { shape, shards: (0..).zip(shards).collect(), work: Box::new(work) })
     }

@@ -5,7 +5,7 @@ use crate::{Error, Index, LONGEST_REST, REST_FACTOR, Upkeep};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream};
 use jobs::Stalls;
-use ledger::runs::is_settled;
+use ledger::runs::{RunTask, is_settled};
 use ledger::{IngestLog, NodeName, Segment, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,9 @@ const SEGMENTS_PER_LOOK: usize = 64;
 
 /// The first segments without a run, among which it looks for another node's that are not being done.
 const WATCHED_SEGMENTS: usize = 1024;
+
+/// After backfill, its last runs count as written once none has been for so long.
+const LAST_RUNS_GRACE: Duration = Duration::from_secs(5);
 
 /// Some blocks of a segment, with the families that lack just those.
 type Reads<'a, Family> = BTreeMap<Span, (&'a Segment, Vec<Family>)>;
@@ -64,15 +67,24 @@ impl<I: Index> Upkeep<I> {
 
     /// The next blocks that this node should read.
     fn look<'a>(&self, feed: &mut Feed<I::Family>, view: &'a State, now: Instant) -> Reads<'a, I::Family> {
-        if now - feed.recent.1 >= self.config.patience {
+        let (is_busy, families) = (view.is_backfilling(), I::families(view));
+        // Whoever sealed a segment keeps its entries for a while, and need not be the node that would read it. That must
+        // wait, since the ledger would refuse the whole of the second run over the segment.
+        let is_sealed_here = view.nodes.iter().all(|node| node.info.roles.store || !node.info.roles.worker);
+        let grace = match is_sealed_here && store::owner_bits(view) == 0 {
+            true => Duration::ZERO,
+            false => LAST_RUNS_GRACE.min(self.config.patience),
+        };
+        let builds = Vec::from_iter(families.iter().map(|&(family, _)| I::task(family, RunTask::Build)));
+        if is_busy || (now - feed.last_busy < grace && view.leases.iter().any(|lease| builds.contains(&lease.task))) {
+            feed.last_busy = now;
+        }
+        let is_over = !is_busy && now - feed.last_busy >= grace;
+        let held_for = if is_over { Duration::ZERO } else { self.config.longest_wait };
+        if now - feed.recent.1 >= self.config.patience + held_for {
             feed.old = std::mem::replace(&mut feed.recent, (view.log.clone(), now)).0;
         }
-        let is_busy = view.is_backfilling();
-        feed.last_busy = if is_busy { now } else { feed.last_busy };
-        // A worker that is no store owns none of what it sealed, and needs a moment to write it.
-        let is_sealed_here = view.nodes.iter().all(|node| node.info.roles.store || !node.info.roles.worker);
-        let is_over = !is_busy && (is_sealed_here || now - feed.last_busy > LONGEST_REST);
-        let (workers, families, old) = (&Vec::from_iter(view.workers()), I::families(view), &feed.old);
+        let (workers, old) = (&Vec::from_iter(view.workers()), &feed.old);
         let due = |family, blocks| {
             let is_due = move |&(segment, span): &(&Arc<Segment>, Span)| {
                 let is_overdue = || self.config.patience.is_zero() || is_settled(old, span);

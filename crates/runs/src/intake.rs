@@ -5,7 +5,7 @@ use corvid::{B256, Span};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::runs::{RunTask, is_settled};
-use ledger::{Grant, State, Task, View};
+use ledger::{Grant, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -165,8 +165,7 @@ impl<I: Index> Upkeep<I> {
         let (_offers, view) = (Vec::from_iter(offers), self.ledger.view());
         held.sift(&view, self.config.run_weight);
 
-        let is_sealing = view.leases.iter().any(|it| it.holder == *self.here() && matches!(it.task, Task::Range(_)));
-        let is_idle = !held.is_fed && !is_sealing && !schedule::has_fresh_ranges(&view);
+        let is_idle = !held.is_fed && !schedule::may_seal(&view, self.here());
         let mut ready = BTreeMap::<I::Family, (u64, bool)>::new();
         for it in held.waiting.iter().filter(|it| it.unconfirmed.is_none()) {
             let (weight, is_late) = ready.entry(it.batch.family()).or_default();
@@ -177,7 +176,9 @@ impl<I: Index> Upkeep<I> {
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
         ready.retain(|_, &mut (weight, is_late)| is_idle || is_stuck || is_late || weight >= self.config.run_weight);
-        let (family, _) = ready.into_iter().max_by_key(|&(_, (weight, _))| weight).filter(|_| writes < most_writes)?;
+        // A family never waits for another, which may have a run to write for as long as backfill lasts.
+        ready.retain(|family, _| writes < most_writes || held.writing.iter().all(|(other, ..)| other != family));
+        let (family, _) = ready.into_iter().max_by_key(|&(_, (weight, _))| weight)?;
 
         let mut weight = 0;
         let is_taken = |it: &mut Waiting<I::Batch>| {
@@ -193,9 +194,11 @@ impl<I: Index> Upkeep<I> {
     async fn write(&self, view: View, batches: Vec<I::Batch>) {
         let (family, claims) = (batches[0].family(), Vec::from_iter(batches.iter().map(claim_of)));
         let cover = Spans::union(batches.iter().map(Batch::span).collect());
+        let is_interim = schedule::is_interim::<I>(&view, family, batches.len(), &self.config.merges);
+        let owner_bits = if is_interim { 0 } else { store::owner_bits(&view) };
         let writing = async {
-            let built = self.compute(move || I::build(&view, cover, batches)).await?;
-            let publish = async |grant: &Grant| self.publish(grant, &built).await;
+            let built = self.compute(move || I::build(&view, cover, batches, owner_bits)).await?;
+            let publish = async |grant: &Grant| self.publish(grant, &built, is_interim).await;
             jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish).await
         };
         if let Err(error) = writing.await

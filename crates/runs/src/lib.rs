@@ -40,7 +40,7 @@ const REST_FACTOR: u32 = 100;
 pub struct Config {
     /// The cores that it may compute on.
     pub threads: usize,
-    /// The runs that it builds at once. Memory is needed for one more, which fills meanwhile.
+    /// The runs of one family that it builds at once. Memory is needed for one more, which fills meanwhile.
     pub runs_at_once: usize,
     /// The [weight](Batch::weight) at which a worker writes a run.
     pub run_weight: u64,
@@ -77,7 +77,7 @@ pub trait Index: Send + Sync + Sized + 'static {
     /// Drops the runs that reach `span`, which may be wrong.
     fn doubt(family: Self::Family, span: Span) -> Command;
 
-    /// Whether its merges wait for a while after backfill, as long as someone has such a lease.
+    /// Whether its merges wait for a while after backfill, as long as someone has such a lease and they are not urgent.
     fn yields_to(_: &Task) -> bool {
         false
     }
@@ -101,8 +101,9 @@ pub trait Index: Send + Sync + Sized + 'static {
         families: &[Self::Family],
     ) -> impl Future<Output = Result<Vec<Self::Batch>, Error>> + Send;
 
-    /// Makes a run of batches of one family, which are [usable](Batch::is_usable) in `view`. Pure CPU.
-    fn build(view: &State, cover: Spans, batches: Vec<Self::Batch>) -> Result<Built, Error>;
+    /// Makes a run of batches of one family, which are [usable](Batch::is_usable) in `view`. Its shards go to
+    /// `2^owner_bits` ranges of keys. Pure CPU.
+    fn build(view: &State, cover: Spans, batches: Vec<Self::Batch>, owner_bits: u8) -> Result<Built, Error>;
 
     /// The shape of a merge of `inputs`, with at least so many bits for its shards. `None` if no run can hold them.
     fn merged_shape(
@@ -192,12 +193,20 @@ impl<I: Index> Upkeep<I> {
         self.ledger.vitals().node()
     }
 
-    /// Stores each shard on the owners of its keys, and commits them.
-    async fn publish(&self, grant: &Grant, Built { shape, shards, work }: &Built) -> Result<(), Error> {
+    /// Stores each shard on the owners of its keys, unless the run [`is_interim`](schedule::is_interim), and commits them.
+    async fn publish(
+        &self,
+        grant: &Grant,
+        Built { shape, shards, work }: &Built,
+        is_interim: bool,
+    ) -> Result<(), Error> {
         let owner_bits = owner_bits(&self.ledger.view());
-        let key_of = |shard| store::shard_key(owner_bits, *shape, shard);
         let work = |files: &mut NewFiles<'_>| {
-            work(shards.iter().map(|(shard, bytes)| files.add_keyed(key_of(*shard), bytes)).collect())
+            let add = |(shard, bytes): &(u32, Bytes)| match is_interim {
+                true => files.add_interim(bytes),
+                false => files.add_keyed(store::shard_key(owner_bits, *shape, *shard), bytes),
+            };
+            work(shards.iter().map(add).collect())
         };
         Ok(self.store.publish(grant, Priority::Bulk, &[], work).await.map(drop)?)
     }

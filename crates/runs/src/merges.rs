@@ -1,11 +1,12 @@
 //! Begins merges, writes their shards, and gives up the runs that are lost.
 
-use crate::schedule;
+use crate::schedule::{self, Mergers};
 use crate::{Error, Index, LONGEST_REST, Upkeep};
 use corvid::Span;
 use jobs::Runner;
 use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
 use ledger::{Command, Loss, State};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -41,7 +42,8 @@ impl<I: Index> Upkeep<I> {
                     view.is_backfilling() || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
                 let last_busy = last_busy.entry(family).or_insert(now);
                 *last_busy = if is_busy { now } else { *last_busy };
-                let yields = view.leases.iter().any(|lease| I::yields_to(&lease.task));
+                let is_urgent = I::runs(&view, family).by_id.len() >= self.config.merges.urgent_runs;
+                let yields = !is_urgent && view.leases.iter().any(|lease| I::yields_to(&lease.task));
                 if yields && now - *last_busy < QUIET_PERIODS_FOR_OTHERS * self.config.quiet {
                     last_yield = now;
                 }
@@ -98,13 +100,14 @@ impl<I: Index> Upkeep<I> {
 
     /// The newest merges go first: they are small, and keep the tip's runs few.
     fn own_shards(&self, view: &State) -> Vec<Shard<I::Family>> {
-        let (workers, mut own) = (&Vec::from_iter(view.workers()), Vec::new());
+        let (mergers, mut own) = (LazyCell::new(|| Mergers::new(view)), Vec::new());
         for (family, _) in I::families(view) {
             let runs = I::runs(view, family);
-            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs && !view.is_backfilling();
+            let is_urgent =
+                runs.by_id.len() >= self.config.merges.urgent_runs && !schedule::may_seal(view, self.here());
             for (&merge, begun) in &runs.merges {
                 let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
-                let mine = open.filter(|&nth| schedule::merger(view, workers, runs, merge, nth) == Some(self.here()));
+                let mine = open.filter(|&nth| mergers.of(merge, begun.shape, nth) == Some(self.here()));
                 own.extend(mine.map(|nth| Shard { family, merge, nth, is_urgent }));
             }
         }
@@ -142,7 +145,7 @@ impl<I: Index> Merger<'_, I> {
                 // An input would never be read. They are made again from the stored events.
                 self.upkeep.submit(inputs.iter().map(|&span| I::doubt(family, span)).collect()).await;
             }
-            self.upkeep.publish(grant, &built?).await?;
+            self.upkeep.publish(grant, &built?, false).await?;
             // The ledger discards a merge that does not add up to its inputs.
             let view = ledger.view();
             let runs = I::runs(&view, family);
@@ -162,7 +165,8 @@ impl<I: Index> jobs::Worker for Merger<'_, I> {
 
     /// A small merge does not wait behind a large one's shard.
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
-        let most = if job.is_urgent { self.upkeep.config.threads } else { 1 };
+        // Each spends about a third of its time on its inputs and its copies.
+        let most = if job.is_urgent { (3 * self.upkeep.config.threads).div_ceil(2) } else { 1 };
         running.len() < most || (running.len() == most && running.iter().all(|other| other.merge < job.merge))
     }
 

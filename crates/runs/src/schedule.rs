@@ -2,10 +2,10 @@
 
 use crate::{Index, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
-use ledger::runs::{MergeId, Run, RunId, Runs, Shape, Summed};
-use ledger::{NodeName, Segment, State};
+use ledger::runs::{MergeId, Run, RunId, Shape, Summed};
+use ledger::{COPIES_BESIDE_FOLDER, NodeName, Segment, State, Task};
 use std::sync::Arc;
-use store::owner_bits;
+use store::{Owners, owner_bits, shard_key};
 
 /// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
 /// each size, and an entry is written once for each such step. Large ones wait for [`MergePolicy::growth`].
@@ -20,6 +20,9 @@ const MANY_RUNS: usize = 256;
 /// What a run counts as beside its entries, so that those with none are merged too.
 const EMPTY_WEIGHT: u64 = 1024;
 
+/// So many times the runs that a merge needs must follow an interim one. They may be larger than it.
+const INTERIM_MARGIN: usize = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub struct MergePolicy {
     /// A merge of more entries than this is large.
@@ -30,7 +33,12 @@ pub struct MergePolicy {
     pub urgent_runs: usize,
 }
 
-pub fn has_fresh_ranges(view: &State) -> bool {
+/// Whether backfill has work for this node, begun or not.
+pub fn may_seal(view: &State, node: &NodeName) -> bool {
+    has_fresh_ranges(view) || view.leases.iter().any(|it| it.holder == *node && matches!(it.task, Task::Range(_)))
+}
+
+fn has_fresh_ranges(view: &State) -> bool {
     view.log.fresh_ranges().next().is_some()
 }
 
@@ -98,21 +106,34 @@ pub fn indexer<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment)
     holder.or(workers.get((segment.events.epoch.0 as usize).checked_rem(workers.len())?).copied())
 }
 
-/// The worker that writes a shard of a merge. The owners of its keys take turns, as they have the inputs. Failing those, all do.
-pub fn merger<'a, C: Summed>(
-    view: &'a State,
-    workers: &[&'a NodeName],
-    runs: &Runs<C>,
-    id: MergeId,
-    shard: u32,
-) -> Option<&'a NodeName> {
-    let merge = runs.merges.get(&id)?;
-    let input = runs.by_id.get(merge.inputs.last()?)?;
-    let owners = Vec::from_iter(
-        view.workers_with(input.shards[shard as usize >> (merge.shape.shard_bits - input.shape.shard_bits)]),
-    );
-    let workers = if owners.is_empty() { workers } else { &owners };
-    workers.get((id.0 as usize + shard as usize).checked_rem(workers.len())?).copied()
+/// Whether so many runs will follow one of so many `segments` that it is sure to be merged.
+///
+/// It then stays with its writer, from whom the merge reads it. That sends its bytes twice, and not three times.
+pub fn is_interim<I: Index>(view: &State, family: I::Family, segments: usize, policy: &MergePolicy) -> bool {
+    let needed = (INTERIM_MARGIN * policy.growth as usize + 1) * segments;
+    let unindexed = unindexed::<I>(view, family, Span::new(0, view.log.frontier));
+    owner_bits(view) > 0 && view.log.pending.len() + unindexed.take(needed).count() >= needed
+}
+
+/// Says which worker writes a shard of a merge.
+pub struct Mergers<'a> {
+    workers: Vec<&'a NodeName>,
+    owners: Owners<'a>,
+    owner_bits: u8,
+}
+
+impl<'a> Mergers<'a> {
+    pub fn new(view: &'a State) -> Self {
+        Self { workers: view.workers().collect(), owners: Owners::among(&view.nodes), owner_bits: owner_bits(view) }
+    }
+
+    /// The stores that will have it take turns, since one copy then need not be sent. Failing those, all workers do.
+    pub fn of(&self, id: MergeId, shape: Shape, shard: u32) -> Option<&'a NodeName> {
+        let owners = self.owners.of(shard_key(self.owner_bits, shape, shard)).iter().take(COPIES_BESIDE_FOLDER);
+        let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
+        let workers = if owners.is_empty() { &self.workers } else { &owners };
+        workers.get((id.0 as usize + shard as usize).checked_rem(workers.len())?).copied()
+    }
 }
 
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.

@@ -46,9 +46,12 @@ fn exit_on_signals() -> Result<()> {
 pub fn become_server() -> Result<()> {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
     const OPEN_FILES: u64 = 65_536;
-    // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
-    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+    // Freed memory is kept for the next segment or run, which would otherwise fault it in again. By default, blocks of
+    // 32 MiB are not, and so no shard or pack. See journal/page-faults.md.
+    const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+    const LARGEST_KEPT_KIB: std::ffi::c_long = 256 << 10;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGEST_KEPT_KIB);
     exit_on_signals()?;
     logs::start()?;
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;

@@ -75,7 +75,7 @@ impl Extract {
         let mut strays = self.strays(page, &lanes::places(is_special.iter().map(|&it| it != 0)), traits_of)?;
         let mut fingerprints = std::mem::take(&mut self.fingerprints);
 
-        self.transfers.add_rows(page, 0..page.cut.events);
+        self.transfers.add_all_rows(page);
         let others = page.pick(0..page.cut.events, |number| traits_of(number).is_irregular | is_skipped(number));
         let first = self.transfers.irregular.len();
         for (&number, event) in others.iter().zip(page.events(&others, &mut self.room)?) {

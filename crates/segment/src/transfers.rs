@@ -126,16 +126,43 @@ impl Transfers {
         accounts.finish();
     }
 
+    /// The same for all of a page that was read whole. It keeps the page's dictionaries as they are.
+    pub(crate) fn add_all_rows(&mut self, page: &Page) {
+        let (numbers, amounts) = (page.transfers(), page.numbers.view());
+        let (tokens, parties) = (&page.contracts.ids[..], &page.addresses.ids.as_chunks().0[..numbers.len()]);
+        let (first_token, first_account) = (self.contracts.len() as u32, self.accounts.len() as u32);
+        let (start, mut ends) = (self.rows.len(), [0u32; 2]);
+        self.rows.extend(numbers.iter().zip(parties).enumerate().map(|(nth, (&number, &[sender, recipient]))| {
+            Transfer {
+                position: page.position(number),
+                token: first_token.wrapping_add(tokens[number as usize]),
+                sender: first_account.wrapping_add(sender),
+                recipient: first_account.wrapping_add(recipient),
+                amount: U256::from_be_bytes(amounts.get(nth)),
+            }
+        }));
+        // Entries are numbered in order of first use, and transfers come first. So only the first of them are needed.
+        for row in &self.rows[start..] {
+            ends = [ends[0].max(row.token + 1), ends[1].max(row.sender.max(row.recipient) + 1)];
+        }
+        let [tokens, accounts] =
+            [ends[0].saturating_sub(first_token), ends[1].saturating_sub(first_account)].map(|it| it as usize);
+        self.contracts.extend(page.contracts.entries[..tokens].iter().map(Address::from));
+        self.contract_ids.extend_from_slice(&page.contracts.shared[..tokens]);
+        self.accounts.extend(page.addresses.entries[..accounts].iter().map(Address::from));
+    }
+
     /// Adds an event that is skipped, or is no ERC-20 transfer.
     #[inline]
     pub(crate) fn add_other(&mut self, page: &Page, nth: u32, event: &Event<'_>, is_skipped: bool) {
-        let (position, form, start) = (page.position(nth), event.form(), self.names.len());
+        let (position, moved, start) = (page.position(nth), event.movement(), self.names.len());
+        let form = moved.map_or_else(|| event.form(), |it| Some(it.form));
         if is_skipped {
             self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties: parties(event, form) });
         }
         let Some(form) = form.filter(|&form| form != Form::Transfer) else { return };
         let (number, first_item) = (|word: &Word| U256::from_be_bytes(*word), self.items.len());
-        let movement = if let Some(moved) = event.movement() {
+        let movement = if let Some(moved) = moved {
             let value = number(moved.value);
             self.items.extend((form == Form::IndexedTransfer).then_some(Item { id: value, amount: U256::ZERO }));
             Some((moved.sender.into(), moved.recipient.into(), value))
@@ -152,7 +179,7 @@ impl Transfers {
             position,
             contract: event.contract.into(),
             form,
-            is_of_token: event.is_of_token(),
+            is_of_token: form != Form::Other || event.is_of_token(),
             movement,
             names: start..self.names.len(),
             items: first_item..self.items.len(),
@@ -162,11 +189,19 @@ impl Transfers {
     /// Takes the item from each echo among the irregular events from `first` on, which are of whole blocks.
     pub(crate) fn mute_echoes(&mut self, first: usize) {
         let transaction = |it: &Irregular| (it.position.block, it.position.tx_index);
-        for events in self.irregular[first..].chunk_by_mut(|a, b| transaction(a) == transaction(b)) {
-            let has = |form| events.iter().any(|it| it.form == form);
-            if !(has(Form::MultiToken) && has(Form::IndexedTransfer)) {
+        // Few transactions have an ERC-1155 event beside another.
+        let is_mixed = |[a, b]: &[Irregular; 2]| {
+            (transaction(a) == transaction(b)) & ((a.form == Form::MultiToken) != (b.form == Form::MultiToken))
+        };
+        let (all, mut end) = (&mut self.irregular[first..], 0);
+        for nth in Vec::from_iter(all.array_windows().enumerate().filter(|it| is_mixed(it.1)).map(|it| it.0)) {
+            if nth < end {
                 continue;
             }
+            let is_own = |it: &&Irregular| transaction(it) == transaction(&all[nth]);
+            let start = nth - all[..nth].iter().rev().take_while(is_own).count();
+            end = nth + all[nth..].iter().take_while(is_own).count();
+            let events = &mut all[start..end];
             let (mut places, mut moves) = (Vec::new(), Vec::new());
             for (nth, &Irregular { contract: token, form, movement, ref items, .. }) in events.iter().enumerate() {
                 let Some((sender, recipient, _)) = movement else { continue };

@@ -195,17 +195,21 @@ fn start(
     let sources = config.source_urls()?;
     let endpoints =
         sources.iter().filter(|_| !config.signers.is_empty()).cloned().map(ethereum_rpc::Client::new).collect();
+    let spill_dir = config.data.join("spill");
+    let mut engine_config = query::Config::new(spill_dir.clone());
+    let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
+    let mut gauge = crate::gauge::Kernel("/".into());
+    let free = admission::Gauge::read(&mut gauge).map_or(0, |usage| usage.free / config.nodes_on_host());
     let ingest_config = ingest::Config {
         sources,
         signers: setup::rpc_urls(&config.signers)?,
         workers,
+        spare_bytes: free.saturating_sub(allowed) as u64,
         watch_checkpoints: roles.ledger,
         range_blocks: config.segment_blocks,
         ..Default::default()
     };
 
-    let spill_dir = config.data.join("spill");
-    let mut engine_config = query::Config::new(spill_dir.clone());
     let sums = holdings::SumsConfig { builds: roles.worker, ..Default::default() };
     let holdings_config = holdings::Config { sums, whole_bytes: engine_config.memory_bytes, ..Default::default() };
     let reading = accounts::ReadConfig::default();
@@ -241,9 +245,8 @@ fn start(
         let ingest = ingest.clone();
         Box::pin(async move { ingest.examine(blocks, hash).await })
     }));
-    let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
-    let backstop = admission::Backstop::new(engine.budget(), crate::gauge::Kernel("/".into()), allowed);
+    let backstop = admission::Backstop::new(engine.budget(), gauge, allowed);
     supervisor::vital_thread("backstop", || backstop.run())?;
 
     crate::rotation::serve(config.keys.clone(), routes);

@@ -41,6 +41,11 @@ pub trait Store: Send + Sync {
         self.put(files, Priority::Bulk).await
     }
 
+    /// A bulk [`Store::put`] of files that will soon be replaced. Beside a bucket, only the writer's own store gets them.
+    async fn put_interim(&self, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
+        self.put(files, Priority::Bulk).await
+    }
+
     /// Reads part of a file from any copy, the local one first, in a bounded time. Every byte is checked.
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError>;
 

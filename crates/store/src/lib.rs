@@ -50,7 +50,7 @@ pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
 pub use node::{Config, start};
-pub use owners::{owner_bits, shard_key};
+pub use owners::{Owners, owner_bits, shard_key};
 pub use placement::{holders, stores_by_draw};
 pub use publish::{NewFiles, Unpublished};
 pub use ranges::coalesce;

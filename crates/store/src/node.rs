@@ -5,6 +5,7 @@ use crate::blocking;
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
+use crate::put::Placement;
 use crate::survey::Choice;
 use crate::{Priority, Rounds, Store, StoreError, Strays, calls, collect, repair, scrub};
 use async_trait::async_trait;
@@ -131,12 +132,19 @@ impl ClusterStore {
 impl Store for ClusterStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
         let node = self.node.clone();
-        self.threads(priority).run(async move { node.put(files, priority, None).await }).await
+        self.threads(priority).run(async move { node.put(files, priority, Placement::Near).await }).await
     }
 
     async fn put_keyed(&self, key: u64, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
         let node = self.node.clone();
-        self.threads(Priority::Bulk).run(async move { node.put(files, Priority::Bulk, Some(key)).await }).await
+        self.threads(Priority::Bulk)
+            .run(async move { node.put(files, Priority::Bulk, Placement::Keyed(key)).await })
+            .await
+    }
+
+    async fn put_interim(&self, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
+        let node = self.node.clone();
+        self.threads(Priority::Bulk).run(async move { node.put(files, Priority::Bulk, Placement::Interim).await }).await
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {

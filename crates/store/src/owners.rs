@@ -38,7 +38,7 @@ pub fn shard_key(owner_bits: u8, shape: Shape, shard: u32) -> u64 {
 }
 
 /// The keys are cut into one stretch for each store, which leads its set there. An index has too few ranges to draw lots.
-pub(crate) struct Owners<'a>(Vec<CopySet<'a>>);
+pub struct Owners<'a>(Vec<CopySet<'a>>);
 
 impl<'a> Owners<'a> {
     pub fn among(nodes: &'a Nodes) -> Self {

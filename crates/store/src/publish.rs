@@ -1,5 +1,6 @@
 //! Storing a job's files and committing them, with the retries that every writer needs.
 
+use crate::put::Placement;
 use crate::{Priority, Store, StoreError};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -15,23 +16,27 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The files of one write.
 pub struct NewFiles<'a> {
     grant: &'a Grant,
-    /// Each with the key that it is placed by, if any.
-    named: Vec<(Option<u64>, ledger::CopyName, Bytes)>,
+    named: Vec<(Placement, ledger::CopyName, Bytes)>,
 }
 
 impl NewFiles<'_> {
     pub fn add(&mut self, bytes: &Bytes) -> ledger::FileId {
-        self.push(None, bytes)
+        self.push(Placement::Near, bytes)
     }
 
     /// Adds a file that is written by [`Store::put_keyed`].
     pub fn add_keyed(&mut self, key: u64, bytes: &Bytes) -> ledger::FileId {
-        self.push(Some(key), bytes)
+        self.push(Placement::Keyed(key), bytes)
     }
 
-    fn push(&mut self, key: Option<u64>, bytes: &Bytes) -> ledger::FileId {
+    /// Adds a file that is written by [`Store::put_interim`].
+    pub fn add_interim(&mut self, bytes: &Bytes) -> ledger::FileId {
+        self.push(Placement::Interim, bytes)
+    }
+
+    fn push(&mut self, placement: Placement, bytes: &Bytes) -> ledger::FileId {
         let name = self.grant.next_name();
-        self.named.push((key, name, bytes.clone()));
+        self.named.push((placement, name, bytes.clone()));
         name
     }
 }
@@ -60,13 +65,16 @@ impl dyn Store {
             if files.named.is_empty() {
                 return Ok((named, Vec::new()));
             }
-            let puts = Vec::from_iter(files.named.chunk_by(|a, b| a.0 == b.0).map(|alike| {
-                let files = alike.iter().map(|(_, name, bytes)| (*name, bytes.clone())).collect();
-                match alike[0].0 {
-                    Some(key) => self.put_keyed(key, files),
-                    None => self.put(files, priority),
-                }
-            }));
+            // Interim files are large, and each is a pack of its own.
+            let puts =
+                Vec::from_iter(files.named.chunk_by(|a, b| a.0 == b.0 && a.0 != Placement::Interim).map(|alike| {
+                    let files = alike.iter().map(|(_, name, bytes)| (*name, bytes.clone())).collect();
+                    match alike[0].0 {
+                        Placement::Near => self.put(files, priority),
+                        Placement::Keyed(key) => self.put_keyed(key, files),
+                        Placement::Interim => self.put_interim(files),
+                    }
+                }));
             match try_join_all(puts).await {
                 Ok(files) => return Ok((named, files.concat())),
                 Err(error) if !pause(&mut attempt).await => return Err(error),

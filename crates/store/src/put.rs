@@ -36,6 +36,14 @@ const LARGE_BYTES: u64 = 1 << 20;
 
 pub(crate) type Receipts = Vec<(Node, Incarnation)>;
 
+/// Which of the [`Store`](crate::Store)'s ways to put files it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Placement {
+    Near,
+    Keyed(u64),
+    Interim,
+}
+
 /// Files and their bytes, on the way to stores.
 pub(crate) struct Parcel {
     pub copies: Vec<Stored>,
@@ -133,7 +141,7 @@ impl Local {
         &self,
         files: Vec<(CopyName, Bytes)>,
         priority: Priority,
-        key: Option<u64>,
+        placement: Placement,
     ) -> Result<Vec<File>, StoreError> {
         if files.is_empty() {
             return Ok(Vec::new());
@@ -141,16 +149,16 @@ impl Local {
         let (parcel, sums) = pack(files, priority, self.config.slack);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
-        let mut set = match key {
-            Some(key) => names(Owners::among(&self.ledger.view().nodes).of(key)).cloned().collect(),
-            None if is_large => self.choose_set(lease, parcel.size()).await,
-            None => self.usual_set(),
+        let mut set = match placement {
+            Placement::Keyed(key) => names(Owners::among(&self.ledger.view().nodes).of(key)).cloned().collect(),
+            _ if is_large => self.choose_set(lease, parcel.size()).await,
+            _ => self.usual_set(),
         };
         // If the archive stands in for some of the set, each store is left out equally often.
-        if key.is_none() {
+        if !matches!(placement, Placement::Keyed(_)) {
             set.sort_by_cached_key(|store| rendezvous_hash(lease.0, store));
         }
-        let (mut receipts, archived) = self.write_everywhere(&parcel, &sums, &set).await?;
+        let (mut receipts, archived) = self.write_everywhere(&parcel, &sums, &set, placement).await?;
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());
         let file = |(nth, &Stored { name, hash, bytes, .. })| {

@@ -1,16 +1,17 @@
 //! Reads a whole shard back, and checks all that a look-up relies on.
 
-use super::entry::{Resolved, each_resolved};
-use super::fingerprint::of_subject;
+use super::entry::{List, Resolved, each_resolved};
+use super::fingerprint::{of_account, of_token};
 use super::key::Key;
 use super::lanes::{Busy, Lane};
 use super::shard::{self, Account, Accounts, Footer, PIECE_PAGES, POINTER_BYTES, Pointer};
 use super::sums::{self, ITEMS, LEVELS, TOKENS};
-use super::{Malformed, fingerprint, require};
+use super::{Malformed, require, terms};
 use crate::emitters::Fact;
-use crate::{Amount, Fingerprint, Leg, Total};
+use crate::{Fingerprint, Leg, Total};
 use bytes::Bytes;
 use corvid::Address;
+use fearless_simd::{Level, dispatch};
 use ledger::Contracts;
 use rayon::prelude::*;
 use std::ops::Range;
@@ -21,9 +22,27 @@ pub fn each_stored_leg(
     contracts: &Contracts,
     mut take: impl FnMut(&Address, &Leg),
 ) -> Result<(), Malformed> {
-    let shard = Shard::new(shard, contracts)?;
-    let mut room = Room::default();
-    shard.pointers.array_windows().try_for_each(|pointers| shard.page(pointers, &mut room, &mut take))
+    let (shard, mut room) = (Shard::new(shard, contracts)?, Room::default());
+    let mut give = |account: &Address, mut list: List<'_>| {
+        let give = |resolved: &Resolved<'_>| {
+            resolved.each_leg(|leg| take(account, leg));
+            Ok(())
+        };
+        each_resolved(contracts, || list.next(), give)
+    };
+    for pointers in shard.pointers.array_windows() {
+        shard.page(pointers, &mut room)?;
+        let mut accounts = shard.accounts(pointers)?;
+        while let Some((key, account)) = accounts.next()? {
+            match account {
+                Account::List(list) => give(&key.address(), list)?,
+                Account::Busy(busy) => {
+                    busy.table.lanes.iter().try_for_each(|it| give(&key.address(), busy.list(it)?))?
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The same, for the legs' fingerprint. The shard must have just the earliest of `facts`, which are in order.
@@ -31,25 +50,18 @@ pub fn read_back(shard: &Bytes, facts: &[Fact], contracts: &Contracts) -> Result
     let shard = Shard::new(shard, contracts)?;
     let earliest = facts.chunk_by(|a, b| a.emitter() == b.emitter() && a.sign() == b.sign());
     require(earliest.filter_map(|same| same.iter().min_by_key(|it| it.block())).eq(&shard.facts))?;
+    let pages = (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES);
     let pages =
-        (1..shard.pointers.len()).into_par_iter().with_min_len(PIECE_PAGES).map_init(Room::default, |room, next| {
-            let mut sum = Fingerprint::default();
-            shard.page(
-                &[shard.pointers[next - 1], shard.pointers[next]],
-                room,
-                #[inline(always)]
-                |account, leg| sum += fingerprint(account, leg),
-            )?;
-            Ok(sum)
-        });
-    pages.try_reduce(Fingerprint::default, |mut sum, more| {
-        sum += more;
-        Ok(sum)
-    })
+        pages.map_init(Room::default, |room, next| shard.page(&[shard.pointers[next - 1], shard.pointers[next]], room));
+    pages.try_reduce(Fingerprint::default, |sum, more| Ok([sum, more].into_iter().sum()))
 }
 
-/// A page's accounts, and its entries, each with its account's place.
-type Room<'a> = (Vec<Address>, Vec<(Resolved<'a>, usize)>);
+/// Entries' [`terms`], while their tokens' addresses are on their way from memory.
+#[derive(Default)]
+struct Room<'a> {
+    of_lists: Vec<(&'a Address, u64)>,
+    of_lanes: Vec<(&'a Address, u64, [u64; LEVELS])>,
+}
 
 struct Shard<'a> {
     bytes: &'a [u8],
@@ -77,127 +89,89 @@ impl<'a> Shard<'a> {
     }
 
     #[inline(always)]
-    fn page(
-        &self,
-        [own, next]: &[Pointer; 2],
-        (addresses, entries): &mut Room<'a>,
-        mut take: impl FnMut(&Address, &Leg),
-    ) -> Result<(), Malformed> {
-        let Footer { place, span, page_bytes, .. } = self.footer;
-        let mut accounts = Accounts::new(&self.bytes[own.start as usize..], next.start - own.start, span.start)?;
-        let mut last = None;
-        addresses.clear();
-        entries.clear();
-        while let Some((key, account)) = accounts.next()? {
-            require(last.map_or(key == own.key, |last| last < key && !own.is_busy))?;
-            require(key.prefix(place.bits) == place.nth && own.is_busy == matches!(account, Account::Busy(_)))?;
-            match account {
-                Account::List(mut list) => {
-                    while let Some((entry, fields)) = list.next()? {
-                        entries.push((fields.resolve(entry, self.contracts)?, addresses.len()));
-                    }
-                    addresses.push(key.address());
-                    require(list.block < span.end)?;
-                }
-                Account::Busy(busy) => {
-                    busy.table.lanes.iter().try_for_each(|lane| self.lane(&busy, lane, &key.address(), &mut take))?;
-                }
-            }
-            last = Some(key);
-        }
-        for (resolved, nth) in &*entries {
-            let account = &addresses[*nth];
-            resolved.each_leg(
-                #[inline(always)]
-                |leg| take(account, leg),
-            );
-        }
-        require(next.start == page_bytes || last < Some(next.key))
+    fn accounts(&self, [own, next]: &[Pointer; 2]) -> Result<Accounts<'a>, Malformed> {
+        Accounts::new(&self.bytes[own.start as usize..], next.start - own.start, self.footer.span.start)
     }
 
-    #[inline(never)]
-    fn lane(
-        &self,
-        busy: &Busy<'a>,
-        lane: &Lane,
-        account: &Address,
-        take: &mut impl FnMut(&Address, &Leg),
-    ) -> Result<(), Malformed> {
+    fn page(&self, pointers @ [own, next]: &[Pointer; 2], room: &mut Room<'a>) -> Result<Fingerprint, Malformed> {
+        let (&Footer { place, page_bytes, .. }, mut accounts) = (&self.footer, self.accounts(pointers)?);
+        let (first, account) = { accounts }.next()?.ok_or(Malformed)?;
+        let (last, sum) = match (account, own.is_busy) {
+            (Account::List(_), false) => {
+                let (last, count) = dispatch!(Level::new(), _ => self.lists(accounts, &mut room.of_lists))?;
+                let terms = room.of_lists.iter().map(|&(token, term)| term.wrapping_mul(of_token(token)));
+                (last, Fingerprint { count, sum: terms.fold(0, u64::wrapping_add) })
+            }
+            (Account::Busy(busy), true) => {
+                require(accounts.next().and_then(|_| accounts.next())?.is_none())?;
+                let lanes = busy.table.lanes.iter().map(|lane| self.lane(&busy, lane, room));
+                let legs: Fingerprint = lanes.sum::<Result<_, _>>()?;
+                (first, Fingerprint { sum: legs.sum.wrapping_mul(of_account(&first.address())), ..legs })
+            }
+            _ => return Err(Malformed),
+        };
+        require(first == own.key && [first, last].iter().all(|key| key.prefix(place.bits) == place.nth))?;
+        require(next.start == page_bytes || last < next.key).map(|()| sum)
+    }
+
+    /// Puts the terms of a page's entries in `room`. Gives the last key, and the number of legs.
+    #[inline(always)]
+    fn lists(&self, mut accounts: Accounts<'a>, room: &mut Vec<(&'a Address, u64)>) -> Result<(Key, u64), Malformed> {
+        let (mut last, mut count) = (None, 0u64);
+        room.clear();
+        while let Some((key, account)) = accounts.next()? {
+            let (Account::List(mut list), true) = (account, last < Some(key)) else { return Err(Malformed) };
+            let (account, before) = (of_account(&key.address()), count);
+            while let Some((entry, fields)) = list.next()? {
+                let (legs, _) = terms::of_entry(entry, fields, [false; _]);
+                room.push((fields.token().address(self.contracts)?, legs.sum.wrapping_mul(account)));
+                count = count.wrapping_add(legs.count);
+            }
+            require(count > before && list.block < self.footer.span.end)?;
+            last = Some(key);
+        }
+        Ok((last.ok_or(Malformed)?, count))
+    }
+
+    /// Its fingerprint lacks the factor of the account.
+    fn lane(&self, busy: &Busy<'a>, lane: &Lane, room: &mut Room<'a>) -> Result<Fingerprint, Malformed> {
         let marks = lane.read_marks(busy.bytes(&lane.marks))?;
         require(marks[0].block >= self.footer.span.start && marks[marks.len() - 1].block < self.footer.span.end)?;
         let is_summed = [TOKENS, ITEMS].map(|level| marks[1..].iter().any(|mark| mark.sums[level].is_some()));
-        let (mut running, mut entries) = (Checksums::default(), 0);
+        let (mut legs, mut running) = (Fingerprint::default(), [0u128; LEVELS]);
         for [from, to] in marks.array_windows() {
-            let mut list = busy.between(from, to)?;
-            each_resolved(
-                self.contracts,
-                || list.next(),
-                |resolved| {
-                    require(resolved.fields.kind().stream() == lane.stream && lane.tokens.has(resolved.token))?;
-                    resolved.each_leg(
-                        #[inline(always)]
-                        |leg| {
-                            let &Leg { token, item, form, role, amount, .. } = leg;
-                            if is_summed[usize::from(item.is_some())] {
-                                running.add(Total { token, item, form, role, amount: amount.into(), count: 1 });
-                            }
-                            take(account, leg);
-                        },
-                    );
-                    entries += 1;
-                    Ok(())
-                },
-            )?;
-            require(
-                (list.block, entries) == (to.block, to.entries)
-                    && (to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none()),
-            )?;
+            let (mut list, room) = (busy.between(from, to)?, &mut room.of_lanes);
+            room.clear();
+            dispatch!(Level::new(), _ => {
+                let (mut own, mut sums) = (legs, running);
+                while let Some((entry, fields)) = list.next()? {
+                    require(fields.kind().stream() == lane.stream)?;
+                    let (Fingerprint { count, sum }, checksums) = terms::of_entry(entry, fields, is_summed);
+                    room.push((fields.token().address(self.contracts)?, sum, checksums));
+                    own.count = own.count.wrapping_add(count);
+                }
+                for &(token, term, checksums) in &*room {
+                    require(lane.tokens.has(token))?;
+                    let token = of_token(token);
+                    own.sum = own.sum.wrapping_add(term.wrapping_mul(token));
+                    sums = [TOKENS, ITEMS].map(|it| sums[it].wrapping_add(terms::times(checksums[it], token).into()));
+                }
+                (legs, running) = (own, sums);
+                Ok(())
+            })?;
+            require((list.block, from.entries + room.len() as u64) == (to.block, to.entries))?;
+            require(to.sums[TOKENS].is_some() || to.sums[ITEMS].is_none())?;
             for (level, range) in to.sums.iter().enumerate().filter_map(|(level, it)| Some((level, it.as_ref()?))) {
-                let (mut saved, mut expected) = (Checksums::default(), Checksums::default());
-                sums::each_total(busy.bytes(range), self.contracts, |_| true, |total| saved.add(total))?;
-                expected.0[level] = running.0[level];
-                require(saved.0 == expected.0)?;
+                let mut saved = [0u128; LEVELS];
+                let add = |Total { token, item, form, role, amount, count }| {
+                    let term = terms::times(terms::of_total(item, form, role, amount, count), of_token(&token));
+                    saved[usize::from(item.is_some())] += u128::from(term);
+                };
+                sums::each_total(busy.bytes(range), self.contracts, |_| true, add)?;
+                let expected = [TOKENS, ITEMS].map(|it| if it == level { running[it] } else { 0 });
+                require(saved.map(terms::reduce) == expected.map(terms::reduce))?;
             }
         }
-        Ok(())
-    }
-}
-
-/// For each level, the sum of totals that are each multiplied by a hash of their subject, modulo [`PRIME`].
-///
-/// It is linear, so saved sums have the same one as their legs. It shares no table with the code that saved them.
-#[derive(Default)]
-struct Checksums([u64; LEVELS]);
-
-const PRIME: u64 = (1 << 61) - 1;
-
-impl Checksums {
-    #[inline(always)]
-    fn add(&mut self, Total { token, item, form, role, amount, count }: Total) {
-        let (role, amount, count) = if item.is_some() { sums::net(role, amount, count) } else { (role, amount, count) };
-        let hash = of_subject(&token, item, form, role);
-        let terms = [(amount.residue(), hash), (Amount::from_small(count.into()).residue(), hash.rotate_left(31))];
-        let sum = &mut self.0[usize::from(item.is_some())];
-        *sum = reduce(
-            terms.iter().fold((*sum).into(), |sum: u128, &(it, factor)| sum + u128::from(it) * u128::from(factor >> 3)),
-        );
-    }
-}
-
-#[inline(always)]
-fn reduce(value: u128) -> u64 {
-    let value = (value & u128::from(PRIME)) + (value >> 61);
-    let value = (value as u64 & PRIME) + (value >> 61) as u64;
-    if value >= PRIME { value - PRIME } else { value }
-}
-
-impl Amount {
-    /// Modulo [`PRIME`], where 2^64 is 8.
-    #[inline(always)]
-    fn residue(self) -> u64 {
-        let limbs = self.limbs();
-        let value = limbs.iter().rev().fold(0u128, |sum, &limb| (sum << 3).wrapping_add(limb.into()));
-        // Two's complement adds 2^320 to a negative one.
-        reduce(value.wrapping_add(if self.is_negative() { u128::from(PRIME - (1 << 15)) } else { 0 }))
+        Ok(legs)
     }
 }

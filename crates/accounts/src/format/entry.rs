@@ -4,11 +4,12 @@
 //! and each field is read or written as a whole word, so that few branches depend on the data.
 
 use super::key::array;
-use super::kind::{Kind, LAYOUTS, Layout, UNUSUAL};
+use super::kind::{ITEM, Kind, LAYOUTS, Layout, TOKEN, UNUSUAL};
 use super::{Malformed, require};
 use crate::Leg;
 use corvid::{Address, Height, Position, U256, prefetch};
 use ledger::Contracts;
+use std::hint::select_unpredictable;
 
 /// The bytes from an entry's start that may be touched. So a list is followed by as many of any kind.
 pub const WINDOW: usize = 160;
@@ -28,26 +29,38 @@ mod place {
     const WIDE: u64 = 1 << 12;
     const WIDER: u64 = 1 << 31;
 
-    /// `None` if it does not fit.
+    /// The bits and the head's length, if it fits.
     #[inline(always)]
-    pub fn spread(tx: u32, event: u32) -> Option<u64> {
+    pub fn spread(tx: u32, event: u32) -> Option<(u64, u8)> {
         let (tx, event) = (u64::from(tx), u64::from(event));
-        let bits = (tx & 0xff) << 13 | (event & 0x7f) << 21 | (tx >> 8 & 7) << 28 | tx >> 11 << 32 | event >> 7 << 39;
-        let flags = (u64::from(bits >> 24 != 0) * WIDE) | (u64::from(bits >> 32 != 0) * WIDER);
-        (tx >> 18 | event >> 16 == 0).then_some(bits | flags)
+        let bits = (event & 7) << 13 | (tx & 0x7ff) << 16 | (event & 0x78) << 24;
+        if tx >> 11 | event >> 7 != 0 {
+            std::hint::cold_path();
+            return (tx >> 18 | event >> 16 == 0)
+                .then_some((bits | WIDE | WIDER | tx >> 11 << 32 | event >> 7 << 39, 6));
+        }
+        let is_wide = bits >> 24 != 0;
+        Some((bits | (u64::from(is_wide) * WIDE), 3 + u8::from(is_wide)))
     }
 
     #[inline(always)]
     pub fn head_len(head: u64) -> u8 {
-        let is_wide = u8::from(head & WIDE != 0);
-        3 + is_wide + 2 * (is_wide & u8::from(head & WIDER != 0))
+        if head & (WIDE | WIDER) == WIDE | WIDER {
+            std::hint::cold_path();
+            return 6;
+        }
+        3 + u8::from(head & WIDE != 0)
     }
 
     #[inline(always)]
     pub fn gather(head: u64, len: u8) -> [u32; 2] {
         let bits = head & !(u64::MAX << (8 * (len & 7)));
-        [bits >> 13 & 0xff | (bits >> 28 & 7) << 8 | (bits >> 32 & 0x7f) << 11, bits >> 21 & 0x7f | bits >> 39 << 7]
-            .map(|it| it as u32)
+        let [mut tx, mut event] = [bits >> 16 & 0x7ff, bits >> 13 & 7 | bits >> 24 & 0x78];
+        if len > 4 {
+            std::hint::cold_path();
+            [tx, event] = [tx | (bits >> 32 & 0x7f) << 11, event | bits >> 39 << 7];
+        }
+        [tx as u32, event as u32]
     }
 }
 
@@ -56,32 +69,24 @@ const LONG_GAP: u64 = 1 << 23;
 
 /// How a token is spelt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Token {
+pub enum Token<'a> {
     Listed(u32),
-    Unlisted(Address),
+    Unlisted(&'a Address),
 }
 
-impl std::hash::Hash for Token {
-    #[inline(always)]
-    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        match self {
-            Self::Listed(id) => id.hash(hasher),
-            Self::Unlisted(address) => super::key::words(&address.0.0).hash(hasher),
-        }
-    }
-}
-
-impl Token {
+impl<'a> Token<'a> {
     /// `id` is as [`Contracts::ids_of`] gives it.
     #[inline(always)]
-    pub fn new(address: &Address, id: u32) -> Self {
-        if id == Contracts::UNLISTED { Self::Unlisted(*address) } else { Self::Listed(id) }
+    pub fn new(address: &'a Address, id: u32) -> Self {
+        if id == Contracts::UNLISTED { Self::Unlisted(address) } else { Self::Listed(id) }
     }
 
+    /// Asks for its address. The dictionary is larger than the processor's cache, so the caller does other work before it
+    /// reads that.
     #[inline(always)]
-    pub fn address(self, contracts: &Contracts) -> Result<Address, Malformed> {
+    pub fn address(self, contracts: &'a Contracts) -> Result<&'a Address, Malformed> {
         match self {
-            Self::Listed(id) => contracts.get(id).copied().ok_or(Malformed),
+            Self::Listed(id) => contracts.get(id).inspect(|&address| prefetch(address)).ok_or(Malformed),
             Self::Unlisted(address) => Ok(address),
         }
     }
@@ -103,11 +108,10 @@ impl Token {
         }
     }
 
-    /// There must be 20 bytes.
     #[inline(always)]
-    pub fn read(code: u8, bytes: &[u8]) -> Self {
+    pub fn read(code: u8, bytes: &'a [u8; 20]) -> Self {
         match code & 3 {
-            3 => Self::Unlisted(Address::new(array(bytes))),
+            3 => Self::Unlisted(bytes.into()),
             code => Self::Listed(u32::from_le_bytes(array(bytes)) & u32::MAX >> (24 - 8 * code)),
         }
     }
@@ -118,69 +122,84 @@ impl Token {
     }
 }
 
-/// What an entry's body is made from.
-#[derive(Clone, Copy)]
-pub struct Body<'a> {
-    pub kind: Kind,
-    pub position: Position,
-    pub token: Token,
-    pub id: &'a U256,
-    pub amount: &'a U256,
+/// Writes the bodies of one event's entries, which share their position and token, and mostly their numbers.
+pub struct Draft {
+    pub block: Height,
+    /// It starts with the body that was last made, but for its code.
+    pub window: Window,
+    /// Where the numbers start.
+    numbers_at: u8,
+    /// The lengths of the ID and the amount.
+    lens: [u8; 2],
+    /// A long head holds the layout itself.
+    is_long: bool,
 }
 
-impl<'a> Body<'a> {
-    /// Works out all that the two sides of a transfer have in common.
-    #[inline(always)]
-    pub fn measure(self) -> Measured<'a> {
-        let layout = Layout { kind: self.kind, id: byte_len(self.id), amount: byte_len(self.amount) };
-        let place = place::spread(self.position.tx_index, self.position.event_index);
-        Measured { body: self, layout, place, spelling: self.token.spelling() }
+impl Draft {
+    pub fn new() -> Self {
+        Self { block: 0, window: [0; WINDOW], numbers_at: 0, lens: [0; 2], is_long: false }
     }
-}
 
-#[derive(Clone, Copy)]
-pub struct Measured<'a> {
-    pub body: Body<'a>,
-    pub layout: Layout,
-    place: Option<u64>,
-    spelling: u8,
-}
-
-impl Measured<'_> {
-    /// Gives its length.
+    /// Begins an event, with no numbers. An undecoded one has no token.
     #[inline(always)]
-    pub fn put(&self, out: &mut Window) -> usize {
-        let Self { body, layout, place, spelling } = *self;
-        let mut at = match (layout.code(), place) {
-            (code, Some(place)) if code != UNUSUAL => {
-                out[..8].copy_from_slice(&(u64::from(code) | u64::from(spelling) << TOKEN_SHIFT | place).to_le_bytes());
-                place::head_len(place)
+    pub fn start(&mut self, position: Position, token: Option<Token<'_>>) {
+        let spelling = token.map_or(3, Token::spelling);
+        let head = u64::from(spelling) << TOKEN_SHIFT;
+        let len = match place::spread(position.tx_index, position.event_index) {
+            Some((place, len)) => {
+                self.window[..8].copy_from_slice(&(head | place).to_le_bytes());
+                len
             }
-            _ => {
-                std::hint::cold_path();
-                out[..5].copy_from_slice(&[
-                    UNUSUAL,
-                    spelling << (TOKEN_SHIFT - 8),
-                    layout.kind.0,
-                    layout.id,
-                    layout.amount,
-                ]);
-                out[5..9].copy_from_slice(&body.position.tx_index.to_le_bytes());
-                out[9..13].copy_from_slice(&body.position.event_index.to_le_bytes());
-                LONG_HEAD
-            }
-        } as usize;
-        if layout.kind == Kind::UNDECODED {
-            return at;
+            None => self.put_long_head(spelling, [position.tx_index, position.event_index]),
+        };
+        token.inspect(|token| token.put(&mut self.window[usize::from(len & 15)..]));
+        self.numbers_at = len.wrapping_add(token.map_or(0, |_| Token::len(spelling) as u8));
+        (self.block, self.lens, self.is_long) = (position.block, [0; 2], len == LONG_HEAD);
+    }
+
+    #[cold]
+    fn put_long_head(&mut self, spelling: u8, indexes: [u32; 2]) -> u8 {
+        self.window[..2].copy_from_slice(&[UNUSUAL, spelling << (TOKEN_SHIFT - 8)]);
+        self.window[5..13].copy_from_slice(indexes.map(u32::to_le_bytes).as_flattened());
+        LONG_HEAD
+    }
+
+    #[inline(always)]
+    pub fn set_numbers(&mut self, id: &U256, amount: &U256) {
+        let (at, id_len) = (usize::from(self.numbers_at & 63), byte_len(id));
+        self.window[at..][..32].copy_from_slice(id.as_le_slice());
+        self.window[at + usize::from(id_len & 63)..][..32].copy_from_slice(amount.as_le_slice());
+        self.lens = [id_len, byte_len(amount)];
+    }
+
+    #[inline(always)]
+    pub fn clear_numbers(&mut self) {
+        self.lens = [0; 2];
+    }
+
+    /// Makes the body of this kind. Gives its length, and its code, which the caller puts first in its copy: a copy of
+    /// what was written a moment ago has to wait.
+    #[inline(always)]
+    pub fn finish(&mut self, kind: Kind) -> (usize, u8) {
+        let layout = Layout { kind, id: self.lens[0], amount: self.lens[1] };
+        let mut code = layout.code();
+        if code == UNUSUAL || self.is_long {
+            self.finish_long(layout);
+            code = UNUSUAL;
         }
-        body.token.put(&mut out[at..]);
-        at += Token::len(spelling);
-        if layout.id > 0 {
-            out[at..at + 32].copy_from_slice(body.id.as_le_slice());
-            at += usize::from(layout.id);
+        (self.numbers_at.wrapping_add(layout.id).wrapping_add(layout.amount).into(), code)
+    }
+
+    /// The event's later bodies keep the long head.
+    #[cold]
+    fn finish_long(&mut self, layout: Layout) {
+        if !std::mem::replace(&mut self.is_long, true) {
+            let head = u64::from_le_bytes(array(&self.window));
+            let len = place::head_len(head);
+            self.window.copy_within(usize::from(len)..128, LONG_HEAD.into());
+            self.numbers_at += self.put_long_head((head >> TOKEN_SHIFT) as u8 & 3, place::gather(head, len)) - len;
         }
-        out[at & 127..][..32].copy_from_slice(body.amount.as_le_slice());
-        at + usize::from(layout.amount)
+        self.window[2..5].copy_from_slice(&[layout.kind.0, layout.id, layout.amount]);
     }
 }
 
@@ -188,6 +207,7 @@ impl Measured<'_> {
 fn byte_len(number: &U256) -> u8 {
     let [a, b, c, d] = *number.as_limbs();
     if c | d != 0 {
+        std::hint::cold_path();
         return number.byte_len() as u8;
     }
     16 - ((u128::from(b) << 64 | u128::from(a)).leading_zeros() / 8) as u8
@@ -227,24 +247,32 @@ impl<'a> Fields<'a> {
         self.layout.kind
     }
 
+    /// The code of its layout, or [`UNUSUAL`].
     #[inline(always)]
-    pub fn token(&self) -> Token {
-        if self.kind() == Kind::UNDECODED {
-            return Token::Unlisted(Address::ZERO);
-        }
-        Token::read(self.window[1] >> (TOKEN_SHIFT - 8), &self.window[usize::from(self.token_at & 127)..])
+    pub fn code(&self) -> u8 {
+        self.window[0]
     }
 
-    /// Finds its token's address, and asks for it. The dictionary is larger than the processor's cache, so the caller
-    /// does other work before it reads that.
+    #[inline(always)]
+    pub fn token(&self) -> Token<'a> {
+        if self.kind() == Kind::UNDECODED {
+            return Token::Unlisted(&Address::ZERO);
+        }
+        let bytes = self.window[usize::from(self.token_at & 127)..].first_chunk().expect("a window is longer");
+        Token::read(self.window[1] >> (TOKEN_SHIFT - 8), bytes)
+    }
+
+    /// See [`Token::address`].
     #[inline(always)]
     pub fn resolve(self, entry: Entry<'a>, contracts: &'a Contracts) -> Result<Resolved<'a>, Malformed> {
-        let token = match self.token() {
-            Token::Listed(id) => contracts.get(id).inspect(|&address| prefetch(address)),
-            Token::Unlisted(_) if self.kind() == Kind::UNDECODED => Some(&Address::ZERO),
-            Token::Unlisted(_) => self.window[usize::from(self.token_at & 127)..].first_chunk::<20>().map(Into::into),
-        };
-        Ok(Resolved { stamp: entry.stamp, fields: self, token: token.ok_or(Malformed)? })
+        Ok(Resolved { stamp: entry.stamp, fields: self, token: self.token().address(contracts)? })
+    }
+
+    /// The sixteen bytes from its first number's start, and the eight from its amount's.
+    #[inline(always)]
+    pub fn words(&self) -> ([u64; 2], u64) {
+        let word = |at: u8, nth: usize| u64::from_le_bytes(array(&self.window[usize::from(at & 127) + 8 * nth..]));
+        ([word(self.id_at, 0), word(self.id_at, 1)], word(self.id_at.wrapping_add(self.layout.id), 0))
     }
 
     #[inline(always)]
@@ -255,6 +283,14 @@ impl<'a> Fields<'a> {
     #[inline(always)]
     pub fn amount(&self) -> U256 {
         self.number(self.id_at.wrapping_add(self.layout.id), self.layout.amount)
+    }
+
+    /// That of its token's leg, or zero if it has none.
+    #[inline(always)]
+    pub fn token_amount(&self) -> U256 {
+        let (kind, Layout { id, amount, .. }) = (self.kind(), self.layout);
+        let (at, len) = select_unpredictable(kind.has(ITEM), (self.id_at, id), (self.id_at.wrapping_add(id), amount));
+        self.number(at, select_unpredictable(kind.has(TOKEN), len, 0))
     }
 
     #[inline(always)]
@@ -274,7 +310,7 @@ impl<'a> Fields<'a> {
     }
 
     #[inline(always)]
-    fn position(&self, block: Height) -> Position {
+    pub fn position(&self, block: Height) -> Position {
         let [tx_index, event_index] = if self.token_at == LONG_HEAD {
             std::hint::cold_path();
             [u32::from_le_bytes(array(&self.window[5..])), u32::from_le_bytes(array(&self.window[9..]))]
@@ -348,35 +384,24 @@ impl<'a> Entry<'a> {
         prefetch::<[u8; 32]>(self.window.first_chunk().expect("a window is longer"));
     }
 
-    /// What [`Entry::put`] would give.
-    #[inline(always)]
-    pub fn len_after(self, before: Height) -> usize {
-        let gap = self.block().wrapping_sub(before);
-        self.len() + if gap < LONG_GAP { usize::from(gap_code(gap)) } else { 6 }
-    }
-
     /// Writes it after an entry of the block `before`, which is no later, and gives its length.
     #[inline(always)]
     pub fn put(self, before: Height, out: &mut Window) -> usize {
         let (len, gap) = (self.len(), self.block().wrapping_sub(before));
-        out[..32].copy_from_slice(&self.window[..32]);
-        if len > 32 {
-            out[32..128].copy_from_slice(&self.window[32..128]);
+        out[..48].copy_from_slice(&self.window[..48]);
+        if len > 48 {
+            std::hint::cold_path();
+            out[48..128].copy_from_slice(&self.window[48..128]);
         }
-        let code = gap_code(gap);
-        out[1] = self.window[1] & !3 | code;
-        let (gap, gap_len) = match gap < LONG_GAP {
-            true => (gap, usize::from(code)),
-            false => ((gap % LONG_GAP) | LONG_GAP | (gap / LONG_GAP) << 24, 6),
-        };
-        out[len..len + 8].copy_from_slice(&gap.to_le_bytes());
+        let (mut bytes, mut gap_len) = (gap, ((gap << 1 | 1).ilog2() as usize).div_ceil(8));
+        out[1] = self.window[1] & !3 | gap_len.min(3) as u8;
+        if gap >= LONG_GAP {
+            std::hint::cold_path();
+            (bytes, gap_len) = ((gap % LONG_GAP) | LONG_GAP | (gap / LONG_GAP) << 24, 6);
+        }
+        out[len..len + 8].copy_from_slice(&bytes.to_le_bytes());
         len + gap_len
     }
-}
-
-#[inline(always)]
-fn gap_code(gap: u64) -> u8 {
-    u8::from(gap != 0) + u8::from(gap >> 8 != 0) + u8::from(gap >> 16 != 0)
 }
 
 /// A list, or what is left of it.
@@ -508,6 +533,24 @@ impl Buffer {
         Self { bytes: Vec::with_capacity(bytes + WINDOW), len: 0 }
     }
 
+    /// It starts with some padding, after which a disk can take the bytes from where they are.
+    pub fn aligned(bytes: usize) -> Self {
+        let (bytes, len) = store::block_buffer(bytes + WINDOW);
+        Self { bytes, len }
+    }
+
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.len = 0;
+    }
+
+    /// All that has been written, as a list whose entries count from `block`.
+    #[inline(always)]
+    pub fn as_list(&mut self, block: Height) -> Result<List<'_>, Malformed> {
+        self.put(|_| 0);
+        List::new(&self.bytes, self.len as u64, block)
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.len
@@ -528,8 +571,23 @@ impl Buffer {
         self.bytes.resize(self.bytes.capacity().min(self.len + Self::STEP), 0);
     }
 
+    /// Most are short, and take one copy of a fixed length.
+    #[inline(always)]
+    pub fn put_list(&mut self, list: List<'_>) {
+        match (list.bytes().len(), list.bytes.first_chunk::<128>()) {
+            (len @ ..=128, Some(bytes)) => self.put(|out| {
+                out[..128].copy_from_slice(bytes);
+                len
+            }),
+            _ => self.extend(list.bytes()),
+        }
+    }
+
     pub fn extend(&mut self, bytes: &[u8]) {
-        self.insert(self.len, bytes);
+        let (over, beyond) = bytes.split_at(bytes.len().min(self.bytes.len() - self.len));
+        self.bytes[self.len..][..over.len()].copy_from_slice(over);
+        self.bytes.extend_from_slice(beyond);
+        self.len += bytes.len();
     }
 
     #[inline]
@@ -541,6 +599,10 @@ impl Buffer {
         self.bytes.copy_within(at..self.len, at + bytes.len());
         self.bytes[at..at + bytes.len()].copy_from_slice(bytes);
         self.len = len;
+    }
+
+    pub fn as_slice(&self) -> &[u8] {
+        &self.bytes[..self.len]
     }
 
     pub fn into_vec(mut self) -> Vec<u8> {

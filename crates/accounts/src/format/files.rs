@@ -4,14 +4,14 @@ use super::entry::WINDOW;
 use super::key::Key;
 use super::lanes::{TABLE_BYTES, Table};
 use super::merge::Part;
-use super::shard::{self, Account, Accounts, BUSY_HEAD, Footer, POINTER_BYTES, Place, Pointer};
+use super::shard::{self, Account, Accounts, BUSY_HEAD, FACT_BYTES, Footer, POINTER_BYTES, Place, Pointer};
 use super::slice::Piece;
 use super::{Malformed, Slice, require, select};
 use crate::emitters::Fact;
 use crate::{Detail, ReadError, Want};
 use bytes::Bytes;
 use corvid::{Address, B256, Height};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::runs::Shape;
 use ledger::{Contracts, File};
@@ -31,6 +31,10 @@ const READS_AT_ONCE: usize = 16;
 
 /// The end of a file that is read first. It has the footer, and the root of a shard of the usual size.
 const TAIL_BYTES: u64 = LEAF_BYTES as u64;
+
+/// A merge reads facts in pieces of so many, and keeps them, unless it needs more than a few at once.
+const PIECE_FACTS: u64 = 1024;
+const KEPT_PIECES: usize = 3;
 
 /// Reads shards from any copy, and remembers their directories.
 pub struct Files {
@@ -112,7 +116,7 @@ impl Files {
     }
 
     /// The bytes of an input's shard that go into shard `nth` of a merge of this shape.
-    pub async fn part(&self, file: &File, shape: Shape, nth: u32) -> Result<Bytes, ReadError> {
+    pub async fn part(&self, file: &File, shape: Shape, nth: u32) -> Result<Part, ReadError> {
         let (shard, place) = (self.open(file).await?, Place { bits: shape.shard_bits, nth });
         let start = shard.border(Key::first_with(nth, place.bits)).await?.start;
         let end = match nth + 1 < shape.shards() {
@@ -120,9 +124,8 @@ impl Files {
             false => shard.footer.page_bytes,
         };
         require(start <= end)?;
-        let (facts, pages) = (shard.facts().await?, shard.read(start..end + WINDOW as u64).await?);
-        Ok(Part { first_block: shard.footer.span.start, facts: place.own_facts(&facts).to_vec(), pages: &pages }
-            .to_bytes())
+        let (facts, pages) = try_join(shard.own_facts(place), shard.read(start..end + WINDOW as u64)).await?;
+        Ok(Part { first_block: shard.footer.span.start, facts, pages })
     }
 
     async fn open<'a>(&'a self, file: &'a File) -> Result<Shard<'a>, ReadError> {
@@ -169,6 +172,29 @@ impl Shard<'_> {
 
     async fn facts(&self) -> Result<Vec<Fact>, ReadError> {
         Ok(shard::read_facts(&self.read(self.footer.facts()).await?))
+    }
+
+    /// Those of its facts that belong in a finer shard. They are evenly spread, so it reads around where those should be.
+    async fn own_facts(&self, place: Place) -> Result<Vec<Fact>, ReadError> {
+        let (all, finer) = (self.footer.facts(), place.bits.checked_sub(self.footer.place.bits).ok_or(Malformed)?);
+        let (count, part) = ((all.end - all.start) / FACT_BYTES as u64, u64::from(place.nth) % (1 << finer));
+        let ([start, end], mut margin) = ([part, part + 1].map(|it| (count * it) >> finer), 1 + count.isqrt());
+        loop {
+            let (start, end) = (start.saturating_sub(margin), count.min(end + margin));
+            let at = |nth: u64| all.start + nth * FACT_BYTES as u64;
+            // The merge's next shards need the same pieces.
+            let pieces = (start / PIECE_FACTS..end.div_ceil(PIECE_FACTS)).map(|it| it * PIECE_FACTS);
+            let pieces = Vec::from_iter(pieces.map(|it| at(it)..at(count.min(it + PIECE_FACTS))));
+            let facts = match pieces.len() <= KEPT_PIECES {
+                true => shard::read_facts(&try_join_all(pieces.into_iter().map(|it| self.kept(it))).await?.concat()),
+                false => shard::read_facts(&self.read(at(start)..at(end)).await?),
+            };
+            let is_before = start == 0 || facts.first().is_some_and(|&it| place.shard_of(it) < place.nth);
+            if is_before && (end == count || facts.last().is_some_and(|&it| place.shard_of(it) > place.nth)) {
+                return Ok(place.own_facts(&facts).to_vec());
+            }
+            margin *= 4;
+        }
     }
 
     /// The page that has keys on both sides of this one, or else an empty range between those before it and the others.

@@ -1,11 +1,14 @@
 //! The hash of a leg. The ledger keeps sums of these, so it never changes. It guards against faults, and not against forgery.
+//!
+//! It is a product of odd hashes of the leg's parts, so a change in any one shows. A reader of many legs can take out the
+//! factors that they share.
 
 use super::key::{fold, words};
 use crate::{Fingerprint, Leg, Role};
 use corvid::{Address, Position, U256, token::Form};
 
 /// The digits of pi after those that keys use.
-const SALTS: [u64; 13] = [
+const SALTS: [u64; 14] = [
     0xa409_3822_299f_31d0,
     0x082e_fa98_ec4e_6c89,
     0x4528_21e6_38d0_1377,
@@ -19,36 +22,75 @@ const SALTS: [u64; 13] = [
     0xba7c_9045_f12c_7f99,
     0x24a1_9947_b391_6cf7,
     0x0801_f2e2_858e_fc16,
+    0x6369_20d8_7157_4e69,
 ];
 
 /// What one leg adds to a fingerprint. It does not depend on how the token is stored.
 #[inline(always)]
 pub fn fingerprint(account: &Address, leg: &Leg) -> Fingerprint {
-    let Position { block, tx_index, event_index } = leg.position;
-    let [low, high, ..] = leg.amount.into_limbs();
-    let place = u64::from(tx_index) << 32 | u64::from(event_index);
-    let numbers = fold(low ^ SALTS[0], block ^ SALTS[1]) ^ fold(high ^ SALTS[2], place ^ SALTS[3]) ^ of_top(leg.amount);
-    let subject = of_subject(&leg.token, leg.item, leg.form, leg.role);
-    Fingerprint { count: 1, sum: fold(numbers ^ of_address(account, SALTS[4], SALTS[5]), subject) }
+    let event = of_position(leg.position).wrapping_mul(of_token(&leg.token));
+    let numbers = of_numbers(leg.item, leg.amount).wrapping_mul(event);
+    let side = of_kind(leg.form, leg.role, leg.item.is_some()).wrapping_mul(of_account(account));
+    Fingerprint { count: 1, sum: numbers.wrapping_mul(side) }
 }
 
-/// The hash of all that the legs of one total have in common. It is fit to multiply by, and not mixed throughout.
 #[inline(always)]
-pub fn of_subject(token: &Address, item: Option<U256>, form: Form, role: Role) -> u64 {
-    let of_item = |id: U256| fold(id.as_limbs()[0] ^ SALTS[6], id.as_limbs()[1] ^ SALTS[7]) ^ of_top(id).rotate_left(7);
-    of_address(token, SALTS[8], SALTS[9]) ^ item.map_or(0, of_item) ^ (form as u64) << 48 ^ (role as u64) << 40
+pub fn of_account(account: &Address) -> u64 {
+    of_address(account, SALTS[4], SALTS[5])
+}
+
+#[inline(always)]
+pub fn of_token(token: &Address) -> u64 {
+    of_address(token, SALTS[8], SALTS[9])
+}
+
+#[inline(always)]
+pub fn of_position(Position { block, tx_index, event_index }: Position) -> u64 {
+    fold(block ^ SALTS[2], (u64::from(tx_index) << 32 | u64::from(event_index)) ^ SALTS[3]) | 1
+}
+
+#[inline(always)]
+pub const fn of_kind(form: Form, role: Role, has_item: bool) -> u64 {
+    const HASHES: [u64; 64] = {
+        let (mut hashes, mut nth) = ([0; 64], 0);
+        while nth < hashes.len() {
+            hashes[nth] = fold(fold(nth as u64 ^ SALTS[0], SALTS[13]), SALTS[12]) | 1;
+            nth += 1;
+        }
+        hashes
+    };
+    HASHES[(form as usize) << 3 | (role as usize) << 1 | has_item as usize]
+}
+
+#[inline(always)]
+pub fn of_numbers(item: Option<U256>, amount: U256) -> u64 {
+    match item {
+        None => of_first(amount.into_limbs()),
+        Some(id) => of_first(id.into_limbs()).wrapping_mul(of_second(amount.into_limbs())),
+    }
+}
+
+/// Of a leg's first number, which is its item's ID or else its amount.
+#[inline(always)]
+pub const fn of_first(limbs: [u64; 4]) -> u64 {
+    (fold(limbs[0] ^ SALTS[0], limbs[1] ^ SALTS[1]) ^ of_top(limbs)) | 1
+}
+
+/// Of an item's amount.
+#[inline(always)]
+pub fn of_second(limbs: [u64; 4]) -> u64 {
+    (fold(limbs[0] ^ SALTS[6], limbs[1] ^ SALTS[7]) ^ of_top(limbs)) | 1
 }
 
 #[inline(always)]
 fn of_address(address: &Address, first_salt: u64, last_salt: u64) -> u64 {
     let (first, middle, last) = words(&address.0.0);
-    fold(first ^ first_salt, last ^ last_salt) ^ u64::from(middle)
+    fold(first ^ first_salt, (last ^ last_salt).wrapping_add(u64::from(middle).wrapping_mul(SALTS[13]))) | 1
 }
 
 /// Of a number's upper half, which is nearly always zero.
 #[inline(always)]
-fn of_top(number: U256) -> u64 {
-    let [.., low, high] = number.into_limbs();
+const fn of_top([.., low, high]: [u64; 4]) -> u64 {
     if low | high == 0 {
         return 0;
     }

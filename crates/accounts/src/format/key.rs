@@ -102,8 +102,8 @@ fn mask((first, middle): (u64, u32)) -> u64 {
 }
 
 #[inline(always)]
-pub fn fold(a: u64, b: u64) -> u64 {
-    let product = u128::from(a).wrapping_mul(b.into());
+pub const fn fold(a: u64, b: u64) -> u64 {
+    let product = (a as u128).wrapping_mul(b as u128);
     product as u64 ^ (product >> 64) as u64
 }
 

@@ -53,7 +53,7 @@ impl Kind {
     }
 
     #[inline(always)]
-    pub fn role(self) -> Role {
+    pub const fn role(self) -> Role {
         match self.0 & 3 {
             0 => Role::Received,
             1 => Role::Sent,
@@ -63,7 +63,7 @@ impl Kind {
     }
 
     #[inline(always)]
-    pub fn form(self) -> Form {
+    pub const fn form(self) -> Form {
         match self.0 >> 2 & 7 {
             0 => Form::Transfer,
             1 => Form::IndexedTransfer,

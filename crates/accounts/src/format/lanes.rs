@@ -8,6 +8,7 @@ use super::sums::{LEVELS, Sums};
 use super::{Malformed, require, take, take_array, take_number};
 use crate::token_range::{FINEST, TokenRange, finest_of};
 use corvid::{Height, varint};
+use fearless_simd::{Level, dispatch};
 use itertools::Itertools;
 use ledger::Contracts;
 use std::cell::Cell;
@@ -128,7 +129,7 @@ impl<'a> Busy<'a> {
         List::new(&self.bytes[from.at as usize..], to.at - from.at, from.block)
     }
 
-    fn list(&self, lane: &Lane) -> Result<List<'a>, Malformed> {
+    pub fn list(&self, lane: &Lane) -> Result<List<'a>, Malformed> {
         let first_block = take_number(&mut self.bytes(&lane.marks))?;
         List::new(&self.bytes[lane.list.start as usize..], lane.list.end - lane.list.start, first_block)
     }
@@ -139,7 +140,7 @@ impl<'a> Busy<'a> {
 pub fn write<'a>(
     out: &mut Buffer,
     loose: &[Entry<'a>],
-    stored: &[Busy<'a>],
+    stored: &[&Busy<'a>],
     contracts: &'a Contracts,
 ) -> Result<Height, Malformed> {
     let lanes = |stream| {
@@ -209,27 +210,30 @@ pub fn write<'a>(
     Ok(end)
 }
 
-struct Writer<'a> {
+struct Writer<'a, 'e> {
     out: &'a mut Buffer,
     marks: Vec<u8>,
-    sums: Sums,
+    sums: Sums<'e>,
+    /// The open lane's saved sums.
+    saved: Buffer,
     /// The block after the last entry.
     end: Height,
 }
 
-impl<'a> Writer<'a> {
+impl<'a, 'e> Writer<'a, 'e> {
     fn new(out: &'a mut Buffer) -> Self {
-        Self { out, marks: Vec::new(), sums: Sums::default(), end: 0 }
+        Self { out, marks: Vec::new(), sums: Sums::default(), saved: Buffer::default(), end: 0 }
     }
 
     /// The entries are in order, and take about so many `bytes`.
-    fn put_lane<'e>(
+    fn put_lane(
         &mut self,
         entries: impl Iterator<Item = Entry<'e>>,
         bytes: usize,
         table: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
-        let (starts, mut entries, mut saved) = ([self.marks.len(), self.out.len()], entries.peekable(), Vec::new());
+        let (starts, mut entries, saved) = ([self.marks.len(), self.out.len()], entries.peekable(), &mut self.saved);
+        saved.clear();
         let Some(mut block) = entries.peek().map(|entry| entry.block()) else {
             table.push(0);
             return Ok(());
@@ -239,19 +243,23 @@ impl<'a> Writer<'a> {
         let mut count = 0u64;
         while entries.peek().is_some() {
             let before = (block, self.out.len(), count);
-            for entry in entries.by_ref().take(STRETCH_ENTRIES.max(2 * count.isqrt()) as usize) {
-                self.out.put(|out| entry.put(block, out));
-                self.sums.add(entry)?;
-                (block, count) = (entry.block(), count + 1);
-            }
-            let lens = self.sums.save(count, entries.peek().is_none(), &mut saved);
+            let stretch = entries.by_ref().take(STRETCH_ENTRIES.max(2 * count.isqrt()) as usize);
+            dispatch!(Level::new(), _ => {
+                for entry in stretch {
+                    self.out.put(|out| entry.put(block, out));
+                    self.sums.add(entry)?;
+                    (block, count) = (entry.block(), count + 1);
+                }
+                Ok(())
+            })?;
+            let lens = self.sums.save(count, entries.peek().is_none(), saved);
             let flags = lens.iter().rev().fold(0, |flags, len| flags << 1 | u64::from(len.is_some()));
             let numbers = [block - before.0, (self.out.len() - before.1) as u64, (count - before.2) << LEVELS | flags];
             numbers.into_iter().chain(lens.into_iter().flatten()).for_each(|it| varint::put(it, &mut self.marks));
         }
         let lens = [self.marks.len() - starts[0], self.out.len() - starts[1], saved.len()];
         lens.into_iter().for_each(|len| varint::put(len as u64, table));
-        self.out.extend(&saved);
+        self.out.extend(saved.as_slice());
         self.end = self.end.max(block + 1);
         Ok(())
     }

@@ -1,9 +1,9 @@
 //! The bytes of a run: from a segment's legs to sorted shards, and from those to an account's slices.
 //! `docs/internals/account-format.md` describes them.
 //!
-//! Sealing has `collect` encode each `entry` once. Then `build` sorts entries by `key` into each `shard`, and `merge` copies
-//! them into larger ones. A busy account's lie in `lanes`, with saved `sums`. Whatever is written, `check` reads back to
-//! its `fingerprint`. A question has `files` read the bytes that it must `select`, and visits them as a `slice`.
+//! Sealing has `collect` encode each `entry` once. Then `build` has `sort` put entries by `key` into each `shard`, and `merge`
+//! into larger ones. A busy account's lie in `lanes`, with saved `sums`. Whatever is written, `check` reads back to the `terms`
+//! of its `fingerprint`. A question has `files` read the bytes that it must `select`, and visits them as a `slice`.
 
 mod build;
 mod check;
@@ -18,7 +18,9 @@ mod merge;
 mod select;
 mod shard;
 mod slice;
+mod sort;
 mod sums;
+mod terms;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +30,7 @@ pub use collect::{Batch, Collector};
 pub use files::{Files, Horizon};
 pub use fingerprint::fingerprint;
 pub use key::shard_of;
-pub use merge::{merge, shape_for};
+pub use merge::{Part, merge, shape_for};
 pub(crate) use shard::{FACT_BYTES, put_facts, read_facts};
 pub use slice::Slice;
 

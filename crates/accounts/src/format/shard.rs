@@ -8,13 +8,14 @@ use crate::emitters::Fact;
 use bytes::Bytes;
 use corvid::{Height, Span};
 use ledger::Contracts;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// A page has this many bytes at most, unless it has just one account.
 const PAGE_BYTES: usize = 4 << 10;
 
-/// An account with more bytes than this is *busy*. It has lanes, and a page of its own.
-const BUSY_BYTES: usize = 24 << 10;
+/// An account with more bytes than this before its last entry is *busy*. It has lanes, and a page of its own.
+pub const BUSY_BYTES: usize = 24 << 10;
 
 /// The pages in one *piece* of the directory, which is read and kept as a whole. The *root* has each piece's first key.
 pub const PIECE_PAGES: usize = 128;
@@ -26,9 +27,8 @@ pub const FOOTER_BYTES: usize = 53;
 
 const MAGIC: [u8; 8] = *b"LPLEGS\0\x01";
 
-/// The low five bits of an account's tag, unless they are the length of its list.
+/// The low five bits of an account's tag are the length of its list, or the number of bytes that have that, or else [`BUSY`].
 const BUSY: u8 = 0;
-const ONE_BYTE: u8 = 1;
 const TWO_BYTES: u8 = 2;
 
 /// Which shard it is, of `2^bits`.
@@ -39,9 +39,14 @@ pub struct Place {
 }
 
 impl Place {
+    /// Which of its like has a fact.
+    pub fn shard_of(self, fact: Fact) -> u32 {
+        prefix((fact.0 >> 64) as u64, self.bits)
+    }
+
     /// Its part of facts that are in order.
     pub fn own_facts(self, facts: &[Fact]) -> &[Fact] {
-        let shard = |fact: &Fact| prefix((fact.0 >> 64) as u64, self.bits);
+        let shard = |fact: &Fact| self.shard_of(*fact);
         &facts[facts.partition_point(|it| shard(it) < self.nth)..facts.partition_point(|it| shard(it) <= self.nth)]
     }
 }
@@ -126,9 +131,11 @@ impl Footer {
     }
 }
 
-/// Writes accounts in order of their keys.
+/// Writes a shard's accounts in order of their keys.
 pub struct Pages {
     out: Buffer,
+    /// Where the shard starts in `out`.
+    origin: usize,
     pointers: Vec<Pointer>,
     /// The length at which the last page is full.
     page_end: usize,
@@ -139,74 +146,48 @@ pub struct Pages {
 impl Pages {
     /// No entry is of a block before `first_block`.
     pub fn new(first_block: Height, capacity: usize) -> Self {
-        let (out, span) = (Buffer::with_capacity(capacity), Span::new(first_block, first_block));
-        Self { out, pointers: Vec::new(), page_end: 0, last: Key::default(), span }
+        let (out, span) = (Buffer::aligned(capacity), Span::new(first_block, first_block));
+        Self { origin: out.len(), out, pointers: Vec::new(), page_end: 0, last: Key::default(), span }
     }
 
-    /// Writes an account that has the `loose` entries, best in order, and those of some `stored` lanes.
+    /// The block that lists count from.
+    pub fn first_block(&self) -> Height {
+        self.span.start
+    }
+
+    /// Writes an account that is not busy, and whose list ends in `last_block`.
     #[inline(always)]
-    pub fn put_account<'a>(
-        &mut self,
-        key: Key,
-        loose: &mut Vec<Entry<'a>>,
-        stored: &[Busy<'a>],
-        contracts: &'a Contracts,
-    ) -> Result<(), Malformed> {
-        let (mut len, mut block, mut is_in_order) = (0usize, self.span.start, true);
-        for entry in &*loose {
-            is_in_order &= block <= entry.block();
-            (len, block) = (len.wrapping_add(entry.len_after(block)), entry.block());
-        }
-        if !is_in_order {
-            (len, block) = self.sort(loose)?;
-        }
-        if len > BUSY_BYTES || !stored.is_empty() {
-            return self.put_busy(key, loose, stored, contracts);
-        }
-        let shared = match self.out.len() + len + Key::BYTES < self.page_end {
+    pub fn put_list(&mut self, key: Key, list: List<'_>, last_block: Height) {
+        let len = list.bytes().len();
+        let shared = match self.out.len().wrapping_add(len + Key::BYTES) < self.page_end {
             true => ((key.hash ^ self.last.hash | 1).leading_zeros() / 8) as u8,
             false => self.start_page(key, false),
         };
-        (self.last, self.span.end) = (key, self.span.end.max(block + 1));
+        (self.last, self.span.end) = (key, self.span.end.max(last_block.wrapping_add(1)));
         self.out.put(|out| {
-            let (code, extra) = match len {
-                ..32 => (len as u8, 0),
-                32..256 => (ONE_BYTE, 1),
-                _ => (TWO_BYTES, 2),
-            };
-            out[0] = shared << 5 | code;
+            let extra = u8::from(len >= 32) + u8::from(len >= 256);
+            out[0] = shared << 5 | select_unpredictable(extra == 0, len as u8, extra);
             key.put(shared, out[1..].first_chunk_mut().expect("a window has room"));
             let at = 1 + Key::BYTES - usize::from(shared & 7);
             out[at..at + 2].copy_from_slice(&(len as u16).to_le_bytes());
-            at + extra
+            at + usize::from(extra)
         });
-        let mut before = self.span.start;
-        for entry in &*loose {
-            self.out.put(|out| entry.put(before, out));
-            before = entry.block();
-        }
-        Ok(())
-    }
-
-    /// Gives the length of their list, and the last block.
-    fn sort(&self, entries: &mut [Entry<'_>]) -> Result<(usize, Height), Malformed> {
-        entries.sort_by_key(|entry| entry.block());
-        require(entries[0].block() >= self.span.start)?;
-        Ok(entries.iter().fold((0, self.span.start), |(len, block), it| (len + it.len_after(block), it.block())))
+        self.out.put_list(list);
     }
 
     /// Gives the number of bytes that its first key shares with the one before, which is none.
     fn start_page(&mut self, key: Key, is_busy: bool) -> u8 {
-        self.pointers.push(Pointer { key, start: self.out.len() as u64, is_busy });
+        self.pointers.push(Pointer { key, start: (self.out.len() - self.origin) as u64, is_busy });
         self.page_end = if is_busy { 0 } else { self.out.len() + PAGE_BYTES };
         0
     }
 
-    fn put_busy<'a>(
+    /// Writes an account that has the `loose` entries, which are in order, and those of some `stored` lanes.
+    pub fn put_busy<'a>(
         &mut self,
         key: Key,
         loose: &[Entry<'a>],
-        stored: &[Busy<'a>],
+        stored: &[&Busy<'a>],
         contracts: &'a Contracts,
     ) -> Result<(), Malformed> {
         self.start_page(key, true);
@@ -216,37 +197,21 @@ impl Pages {
         Ok(())
     }
 
-    /// Puts pages with one first block end to end. There must be some.
-    pub fn join(mut all: Vec<Pages>) -> Self {
-        if all.len() == 1 {
-            return all.remove(0);
-        }
-        let len: usize = all.iter().map(|pages| pages.out.len()).sum();
-        let mut whole = Self::new(all[0].span.start, len + len / 32);
-        for Pages { out, pointers, span, .. } in all {
-            let start = whole.out.len() as u64;
-            whole.pointers.extend(pointers.into_iter().map(|it| Pointer { start: start + it.start, ..it }));
-            whole.out.extend(&out.into_vec());
-            whole.span.end = whole.span.end.max(span.end);
-        }
-        whole
-    }
-
     /// Of `facts`, which are in order, it keeps each contract's earliest of each sign.
     pub fn finish(self, place: Place, facts: &[Fact]) -> Bytes {
         let mut facts = facts.to_vec();
         facts.dedup_by_key(|fact| (fact.emitter(), fact.sign()));
-        let (page_bytes, pages) = (self.out.len() as u64, self.pointers.len() as u64);
+        let (page_bytes, pages) = ((self.out.len() - self.origin) as u64, self.pointers.len() as u64);
         let footer = Footer { place, span: self.span, page_bytes, pages, facts: facts.len() as u64 };
         let mut out = self.out.into_vec();
-        out.reserve_exact(footer.root().end as usize + FOOTER_BYTES - out.len());
+        out.reserve_exact(self.origin + footer.root().end as usize + FOOTER_BYTES - out.len());
         out.extend([0; WINDOW]);
         put_facts(&facts, &mut out);
         self.pointers.iter().for_each(|pointer| pointer.put(&mut out));
         Pointer { key: Key::default(), start: page_bytes, is_busy: false }.put(&mut out);
         self.pointers.iter().step_by(PIECE_PAGES).for_each(|pointer| out.extend(pointer.key.to_bytes()));
         footer.put(&mut out);
-        out.into()
+        Bytes::from(out).slice(self.origin..)
     }
 }
 
@@ -260,6 +225,7 @@ pub enum Account<'a> {
 pub const BUSY_HEAD: usize = 1 + Key::BYTES;
 
 /// Reads the accounts of whole pages.
+#[derive(Clone, Copy)]
 pub struct Accounts<'a> {
     /// It ends a [`WINDOW`] after the pages.
     bytes: &'a [u8],
@@ -273,6 +239,12 @@ impl<'a> Accounts<'a> {
         Ok(Self { bytes: bytes.get(..len as usize + WINDOW).ok_or(Malformed)?, first_block, last: Key::default() })
     }
 
+    /// Asks for the next few accounts. The processor cannot foresee the reads of hundreds of inputs.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.bytes.iter().step_by(64).take(16).for_each(corvid::prefetch);
+    }
+
     #[inline(always)]
     pub fn next(&mut self) -> Result<Option<(Key, Account<'a>)>, Malformed> {
         if self.bytes.len() == WINDOW {
@@ -280,24 +252,21 @@ impl<'a> Accounts<'a> {
         }
         let head: &[u8; 32] = self.bytes.first_chunk().ok_or(Malformed)?;
         let (shared, code) = (head[0] >> 5, head[0] & 31);
-        self.last = Key::read(shared, &array(&head[1..])).after(self.last, shared);
+        self.last = Key::read(shared, head[1..].first_chunk().ok_or(Malformed)?).after(self.last, shared);
         let at = 1 + Key::BYTES - usize::from(shared);
-        let (at, len) = match code {
-            BUSY => return self.busy(at).map(|busy| Some((self.last, Account::Busy(busy)))),
-            ONE_BYTE => (at + 1, head[at].into()),
-            TWO_BYTES => (at + 2, u16::from_le_bytes(array(&head[at..])).into()),
-            len => (at, len.into()),
-        };
+        if code == BUSY {
+            std::hint::cold_path();
+            require(at == BUSY_HEAD)?;
+            let busy = Busy::new(&self.bytes[at..])?;
+            self.bytes = &self.bytes[at + busy.table.len as usize..];
+            return Ok(Some((self.last, Account::Busy(busy))));
+        }
+        let (is_after, after) = (code <= TWO_BYTES, u32::from(u16::from_le_bytes(array(&head[at..]))));
+        let (extra, len) =
+            select_unpredictable(is_after, (code, after & !(u32::MAX << (8 * (code & 3)))), (0, code.into()));
+        let (at, len) = (at + usize::from(extra), u64::from(len));
         let list = List::new(&self.bytes[at..], len, self.first_block)?;
         self.bytes = &self.bytes[at + len as usize..];
         Ok(Some((self.last, Account::List(list))))
-    }
-
-    #[inline(never)]
-    fn busy(&mut self, at: usize) -> Result<Busy<'a>, Malformed> {
-        require(at == BUSY_HEAD)?;
-        let busy = Busy::new(&self.bytes[at..])?;
-        self.bytes = &self.bytes[at + busy.table.len as usize..];
-        Ok(busy)
     }
 }

@@ -1,6 +1,6 @@
 //! What one question needs of one account, and how it is turned into legs and totals.
 
-use super::entry::{self, BLOCK_BITS, BareList, Body, Buffer, Entry, Token, WINDOW};
+use super::entry::{self, BLOCK_BITS, BareList, Buffer, Draft, Entry, Token, WINDOW};
 use super::kind::{Kind, NAMED, TOKEN};
 use super::{Malformed, sums, take, take_array, take_number};
 use crate::{Leg, Total, Visitor, Want};
@@ -58,13 +58,15 @@ impl Slice {
         let mut legs = Vec::from_iter(legs);
         legs.sort_by_key(|leg| leg.position.block);
         let first = legs.first().map_or(0, |leg| leg.position.block);
-        let (mut list, mut before, mut window) = (Buffer::with_capacity(32 * legs.len()), first, [0; WINDOW]);
+        let (mut list, mut before, mut draft) = (Buffer::with_capacity(32 * legs.len()), first, Draft::new());
         for leg in legs {
             let Leg { position, token, item, amount, .. } = leg;
             assert!(position.block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
-            let (token, id) = (Token::Unlisted(*token), item.as_ref().unwrap_or(&U256::ZERO));
-            let len = Body { kind: Kind::of(leg), position: *position, token, id, amount }.measure().put(&mut window);
-            list.put(|out| Entry::new(position.block, len, &window).put(before, out));
+            draft.start(*position, Some(Token::Unlisted(token)));
+            draft.set_numbers(item.as_ref().unwrap_or(&U256::ZERO), amount);
+            let (len, code) = draft.finish(Kind::of(leg));
+            draft.window[0] = code;
+            list.put(|out| Entry::new(position.block, len, &draft.window).put(before, out));
             before = position.block;
         }
         Self::new(&[(Piece::List(first), &list.into_vec())], Height::MAX)
@@ -166,7 +168,7 @@ impl<'a> Filter<'a> {
             let (mut sieve, mut ids) = (Box::new([0; SIEVE_WORDS]), Vec::new());
             contracts.ids_of(only, &mut ids);
             let spellings =
-                only.iter().zip(ids).flat_map(|(token, id)| [Token::Unlisted(*token), Token::new(token, id)]);
+                only.iter().zip(ids).flat_map(|(token, id)| [Token::Unlisted(token), Token::new(token, id)]);
             spellings.map(Self::place).for_each(|(word, bit)| sieve[word] |= bit);
             sieve
         });
@@ -174,7 +176,7 @@ impl<'a> Filter<'a> {
     }
 
     #[inline(always)]
-    fn place(token: Token) -> (usize, u64) {
+    fn place(token: Token<'_>) -> (usize, u64) {
         let number = match token {
             Token::Listed(id) => id as usize,
             Token::Unlisted(address) => u16::from_le_bytes([address[18], address[19]]).into(),
@@ -183,7 +185,7 @@ impl<'a> Filter<'a> {
     }
 
     #[inline(always)]
-    fn may_have(&self, token: Token) -> bool {
+    fn may_have(&self, token: Token<'_>) -> bool {
         self.sieve.as_ref().is_none_or(|sieve| {
             let (word, bit) = Self::place(token);
             sieve[word] & bit != 0

@@ -322,7 +322,7 @@ impl World {
                 let file = input.shards[nth as usize >> (shape.shard_bits - input.shape.shard_bits)];
                 parts.push(reader.part(before.files.get(file).unwrap(), shape, nth).await.unwrap());
             }
-            let built = format::merge(&parts, shape, nth, &before.contracts).unwrap();
+            let built = format::merge(parts, shape, nth, &before.contracts).unwrap();
             let files = self.put(&grant, vec![built.files]).await;
             let runs = RunWork::Shard(files[0].id, built.read_back);
             let work = AccountsWork { runs, contracts: before.contracts.version(), measured: Vec::new() };

@@ -326,9 +326,7 @@ impl Ingest {
             let ingest = self.clone();
             let decoding = move || {
                 let (outcomes, file, transfers) = segment::redecode(&segment.summary, &events, &*decoder, &contracts)?;
-                let mut collector = Collector::new(&contracts, version);
-                collector.add(&transfers);
-                let [_, undecoded] = collector.finish(segment.span(), None);
+                let undecoded = Collector::undecoded(&contracts, version, &transfers, segment.span());
                 Ok::<_, SealError>((start, outcomes, file, ingest.offer_legs(&segment.summary, [undecoded])))
             };
             decoded.push(self.cpu.computed(Class::Urgent, decoding).await?);

@@ -3,15 +3,17 @@
 use crate::decoders::Starved;
 use crate::rig::{HISTORY, Rig, node};
 use accounts::{Family, Leg, Upkeep, UpkeepConfig};
+use bytes::Bytes;
 use corvid::{Address, Span};
 use ingest::Parts;
 use ledger::runs::RunChange;
-use ledger::{Abi, Command, DecoderVersion, Grant, Ledger, State, Task, Work};
+use ledger::{Abi, Command, CopyName, DecoderVersion, File, Grant, Ledger, State, Task, Work};
 use runs::MergePolicy;
 use serde_json::json;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use store::{MemoryStore, Store};
+use store::{MemoryStore, Priority, Store, StoreError};
 
 const NEVER: Duration = Duration::from_secs(3600);
 const BLOCKS: u64 = 1024;
@@ -107,6 +109,28 @@ async fn backfill_takes_no_range_while_the_index_has_no_room() {
 }
 
 #[tokio::test]
+async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
+    /// Its first write never ends.
+    struct Stuck(Arc<MemoryStore>, AtomicBool);
+
+    #[async_trait::async_trait]
+    impl Store for Stuck {
+        async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+            if self.1.swap(true, Relaxed) { self.0.put(files, priority).await } else { std::future::pending().await }
+        }
+
+        async fn read(&self, file: &File, range: std::ops::Range<u64>) -> Result<Bytes, StoreError> {
+            self.0.read(file, range).await
+        }
+    }
+
+    let rig = history().await;
+    let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), Arc::new(Stuck(apart(&rig), false.into()))));
+    Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
+    rig.until("wrote a run", |view| view.accounts.iter().any(|(_, runs)| !runs.by_id.is_empty())).await;
+}
+
+#[tokio::test]
 async fn the_last_legs_of_a_backfill_do_not_wait_for_more() {
     let rig = history().await;
     let store = apart(&rig);
@@ -159,7 +183,7 @@ async fn a_lost_run_is_built_again_although_compaction_has_joined_its_blocks_to_
         let decodings = [(DecoderVersion(0), sealed.outcomes[0].decoding(events))].into();
         Work::Rewrite(vec![ledger::Segment { summary, records, events, decodings, index: None, legs: None }])
     };
-    (rig.store.clone() as Arc<dyn Store>).publish(&grant, store::Priority::Bulk, &[], rewrite).await.unwrap();
+    (rig.store.clone() as Arc<dyn Store>).publish(&grant, Priority::Bulk, &[], rewrite).await.unwrap();
 
     // Two holes in one segment, and one between them in the other family.
     let over = |part| before.accounts.of(Family::Balances).by_id.iter().find(|it| it.1.cover == [part]).unwrap().0;

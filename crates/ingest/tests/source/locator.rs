@@ -92,6 +92,21 @@ async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
 }
 
 #[tokio::test]
+async fn runs_that_many_will_follow_are_cut_for_their_owners_only_when_they_are_merged() {
+    let rig = history().await;
+    ["third", "fourth"].into_iter().for_each(|name| _ = rig.ledger.join(node(name, "", false)));
+    let shards = |view: &State| BTreeSet::from_iter(view.locator.by_id.values().map(|run| run.shards.len()));
+    let locator = run(&rig, Config { run_entries: 1, growth: 2, quiet: NEVER, ..eager() });
+    let view = rig.until("indexed history", |view| covers(view, 1024)).await;
+    assert_eq!(shards(&view), [1, 4].into());
+    assert!(misses_nothing(&rig, &locator, &view, 3).await < 0.2);
+
+    start(eager(), rig.ledger.clone(), rig.store.clone());
+    let view = rig.until("merged", |view| !shards(view).contains(&1)).await;
+    assert!(misses_nothing(&rig, &locator, &view, 3).await < 0.2);
+}
+
+#[tokio::test]
 async fn what_nobody_indexed_is_scanned_until_it_is_built_from_the_stored_events() {
     let rig = history().await;
     let reader = run(&rig, Config::default());

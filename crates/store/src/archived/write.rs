@@ -3,7 +3,7 @@
 use super::Archived;
 use crate::chunks::Sums;
 use crate::node::Local;
-use crate::put::{Parcel, Receipts};
+use crate::put::{Parcel, Placement, Receipts};
 use crate::{Priority, StoreError};
 use itertools::izip;
 use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, NodeName, Task};
@@ -19,6 +19,7 @@ impl Local {
         parcel: &Parcel,
         sums: &[Sums],
         set: &[NodeName],
+        placement: Placement,
     ) -> Result<(Receipts, Vec<ArchiveCopy>), StoreError> {
         let view = self.ledger.view();
         let task = view.leases.get(parcel.copies[0].name.epoch).map(|lease| lease.task.clone());
@@ -40,10 +41,12 @@ impl Local {
         else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
         };
-        // One is safe beside a bucket. A second also answers while it and a store are both down, unless it is soon evicted.
+        // One is safe beside a bucket. A second also answers while it and a store are both down, unless it soon goes.
         let most = match task {
             Some(Task::Workpapers) => COPIES,
-            _ if is_crowded && is_backfill => COPIES_BESIDE_BUCKET,
+            _ if (is_crowded && is_backfill) || (is_for_cache && placement == Placement::Interim) => {
+                COPIES_BESIDE_BUCKET
+            }
             _ => COPIES_BESIDE_FOLDER,
         };
         let upload = archived.write_parcel(parcel, sums);

@@ -211,6 +211,21 @@ async fn a_backfill_that_will_not_fit_twice_is_written_to_one_store_beside_the_b
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_interim_file_goes_only_to_the_bucket_and_its_writer_unless_the_bucket_is_gone() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let put = async || {
+        let grant = cluster.grant("n2").await;
+        let file = cluster.store("n2").put_interim(vec![(grant.next_name(), noise(BYTES))]).await.unwrap().remove(0);
+        grant.commit(vec![file.clone()], listing(&file)).await.map(|()| file).unwrap()
+    };
+    let file = put().await;
+    assert!(nodes_of(&file) == ["n2"] && file.is_in_bucket(), "{file:?}");
+    bucket.set(Fault::Gone);
+    assert_eq!(put().await.copies.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_store_with_room_fetches_the_files_for_which_their_homes_have_none() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), Some(0)).await;

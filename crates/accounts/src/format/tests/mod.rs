@@ -87,7 +87,7 @@ impl Run {
                 let file = &run.listed[nth as usize >> (shape.shard_bits - run.shape.shard_bits)];
                 block_on(run.files.part(file, shape, nth)).unwrap()
             });
-            let built = merge(&Vec::from_iter(parts), shape, nth, contracts).unwrap();
+            let built = merge(Vec::from_iter(parts), shape, nth, contracts).unwrap();
             sum += built.read_back;
             built.files
         }));
@@ -280,7 +280,7 @@ proptest! {
             }
             let _ = block_on(damaged.files.facts(&damaged.listed[0], &chain.contracts));
             if let Ok(part) = block_on(damaged.files.part(&damaged.listed[0], run.shape, 0)) {
-                let _ = merge(&[part], run.shape, 0, &chain.contracts);
+                let _ = merge(vec![part], run.shape, 0, &chain.contracts);
             }
         }
     }
@@ -358,8 +358,23 @@ fn stored_bytes_and_fingerprints_never_change() {
     each_stored_leg(&run.shelf.0[0], &chain.contracts, |account, leg| sum += fingerprint(account, leg)).unwrap();
     assert_eq!(
         (sum, run.listed[0].bytes, xxhash_rust::xxh3::xxh3_64(&run.shelf.0[0])),
-        (Fingerprint { count: 66_497, sum: 962_356_137_012_501_097 }, 1_853_128, 6_681_451_609_981_222_856)
+        (Fingerprint { count: 66_497, sum: 5_522_067_137_965_427_449 }, 1_854_120, 12_782_364_163_819_840_290)
     );
+}
+
+#[test]
+fn a_merge_gets_its_facts_however_unevenly_they_are_spread() {
+    let (dice, shape) = (&mut Dice(5), shape_for(0, 4));
+    for mask in [u128::MAX, u128::MAX >> 3, !(7 << 124)] {
+        let fact = |_| Fact(Fact::new(Emitter::new(&dice.address()), Sign::Token, 1).0 & mask);
+        let facts = earliest((0..20_000).map(fact).collect());
+        let shard = shard::Pages::new(0, 0).finish(shard::Place { bits: 0, nth: 0 }, &facts);
+        let run = Run::new(shape_for(0, 0), vec![shard]);
+        let parts = (0..shape.shards()).map(|nth| block_on(run.files.part(&run.listed[0], shape, nth)).unwrap());
+        assert!(parts.flat_map(|part| part.facts).eq(facts));
+        let read = run.shelf.1.load(Ordering::Relaxed);
+        assert!(mask != u128::MAX || read < 3 * run.listed[0].bytes, "{read}");
+    }
 }
 
 #[test]
