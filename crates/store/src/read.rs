@@ -4,6 +4,7 @@ use crate::archived::Archived;
 use crate::calls::{READ_BYTES, Read};
 use crate::disk::{Stored, is_short};
 use crate::node::Local;
+use crate::threads::is_upkeep;
 use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -16,6 +17,9 @@ use tokio::time::timeout;
 /// [`HEDGE_BYTES_PER_MICROSECOND`].
 pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
+
+/// How much longer upkeep waits for a file's only store. In a large merge all are busy, and the archive would send it all again.
+const UPKEEP_GRACE: Duration = Duration::from_secs(1);
 
 /// How long a short read waits for this node's own disk, before it is begun again with other copies at hand.
 const LOCAL_PATIENCE: Duration = Duration::from_millis(25);
@@ -81,7 +85,13 @@ impl Local {
             }
         };
         let attempts = (0..sources.len()).map(attempt).collect();
-        let mut causes = match self.read_hedges.race(attempts, 1, |time| time.saturating_sub(transfer)).await {
+        let grace = match &sources[..] {
+            [Source::Store(only), Source::Archive(..), ..] if is_upkeep() && !self.is_suspect(&only.node) => {
+                UPKEEP_GRACE
+            }
+            _ => Duration::ZERO,
+        };
+        let mut causes = match self.read_hedges.race(attempts, 1, |time| time.saturating_sub(transfer + grace)).await {
             Ok(mut first) => {
                 let (nth, bytes) = first.remove(0);
                 let overtaken =

@@ -30,7 +30,12 @@ pub async fn in_background<T>(work: impl Future<Output = T>) -> T {
     KIND.scope(KIND.try_get().unwrap_or(Background::Upkeep), work).await
 }
 
-/// The same for a scan, which also computes between its reads, and so gets a thread. The caller must bound how many are under way.
+/// Whether this task runs [`in_background`], and is no scan.
+pub(crate) fn is_upkeep() -> bool {
+    KIND.try_get().is_ok_and(|kind| kind == Background::Upkeep)
+}
+
+/// Like [`in_background`] for a scan, which also computes between its reads, and so gets a thread. The caller must bound how many are under way.
 pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     let home = Handle::current();
     let scan = move || {
