@@ -24,7 +24,7 @@ found it, its cause, the fix and the wrong guesses.
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
 - [record](record.md): why the record is the ledger's own log, why each start is a new Raft member, the model, and the costs. It reverses the two above
-- [register-of-breaks](register-of-breaks.md): keeping what people say in files of the store, and making each entry once. It was taken out for wrong packages
+- [register-of-breaks](register-of-breaks.md): keeping what people say in files of the store, making each entry once, and why a break stands apart in each period
 - [zones](zones.md): who votes, where copies may be, and how much room repair leaves when a zone is lost
 - [reads-by-voters](reads-by-voters.md): confirming reads while the leader is silent
 - [catalogue-at-scale](catalogue-at-scale.md): fewer segments, no walks, and mirrors that keep their state

@@ -69,6 +69,9 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | Running balances were wrong if the stored sums lacked earlier blocks. No release had it | Fixed | [running-balances-over-a-hole-in-the-sums](bugs/running-balances-over-a-hole-in-the-sums.md) | `running_balances_have_what_a_wallet_brings_from_blocks_that_the_stored_sums_lack` |
+| Nothing ties one year to the next | Fixed | [nothing-tied-one-year-to-the-next](bugs/nothing-tied-one-year-to-the-next.md) | `a_package_and_verify_show_each_opening_that_is_not_the_last_closing` |
+| Other runs changed a package's breaks. No release had it | Fixed | [register-of-breaks](register-of-breaks.md#whose-standing-it-is) | `nothing_that_is_done_elsewhere_changes_a_package` |
+| Reordered books add breaks | Fixed for up to 8 unmatched rows of one date and sign | [register-of-breaks](register-of-breaks.md#split-rows) | `the_order_of_the_rows_changes_no_break` |
 | A negative balance is certified with no warning | Fixed | [negative-balance-is-not-marked](bugs/negative-balance-is-not-marked.md) | `a_negative_balance_is_marked_and_warned_of_in_every_answer` |
 | The console omits a warning that its certificate has | Fixed | [console-omits-a-warning](bugs/console-omits-a-warning.md) | `certificates_and_packages_have_the_warnings_of_their_answers` |
 | Movements have no key | Fixed | [movements-have-no-key](bugs/movements-have-no-key.md) | `each_movement_has_one_key_of_its_own_in_every_list` |

@@ -1,6 +1,6 @@
 # A register of breaks
 
-*This is not in the product. It was built as far as ea0f8a8e, and 23c4a847 took it out, since an independent test got wrong packages from it. Reverting that commit brings it back. [The finds](#the-independent-test) are at the end.*
+*It was built, taken out by 23c4a847 since [an independent test](#the-independent-test) got wrong packages from it, and brought back with [another model](#whose-standing-it-is).*
 
 ## The problem
 
@@ -56,12 +56,7 @@ These are from one run of `a_hundred_thousand_breaks_are_saved_and_listed_in_pag
 | A page that passes over 99,999 others | 16 ms | 100 ms |
 | The first page on a node that has yet to read the run | 608 ms | 100 ms, missed |
 
-Nodes could read each entry as it is recorded, which would end that miss. But every query node would then hold the registers, whether or not anyone asks it.
-
-## Not done
-
-A backup names the archive and holds no entries, since attachments may come to many gigabytes. So `restore --accept-loss` gives the registers up, as it does the query log.
-One file of entries that is lost from all three stores and the archive makes every register unreadable, since later entries refer to earlier ones by number.
+Query nodes now read each entry within half a second of its record, which ends that miss unless a question comes sooner. Behind a load balancer they all held the registers anyway.
 
 ## The independent test
 
@@ -84,3 +79,42 @@ A backup holds no register, so `restore --accept-loss` loses them all. The first
 
 **What held.** No acknowledged entry was lost or doubled under kills, pauses, older or empty disks, a lost zone, a lost or older archive, or restores, with each explanation sent twice at once. Nobody could approve their own explanation,
 and limits on funds held in lists, files, SQL and packages. The console, sign-in through a provider, power loss and disputes were not tried.
+
+## Whose standing it is
+
+A run's *basis* is the side of the chain that it compared: the kind, the blocks, the three versions, and for transactions the cut-offs. Two models were weighed by reading, and the second was built.
+
+| Model | For | Against |
+|---|---|---|
+| A closed period has its own breaks, with their own IDs. All other runs share one series | An ID has one standing, so `explain` is never ambiguous | A run that is saved before its period is closed reaches no package. One difference has two IDs |
+| One ID, and a standing in each run. A sign-off names its run | Any run of the period's basis counts, whenever it was saved | `explain` must say which is meant. It takes `--period`, and otherwise names each package that it did not reach |
+
+A map of all breaks for each run would be simplest, but 100,000 breaks on 365 nights do not fit in memory. So a break has only marks, and a run marks what it changes. How a break
+stands in a run is its last mark at that entry, and then any sign-off that names the run.
+
+A new run follows the last one of its own basis, or else the nearest before it in the chain. Following simply the last one saved had caused find 5, and would make a nightly job report old breaks after each year-end run.
+Sign-off is carried along that line, since a monitor needs it. But "in transit at the year end" must not pass into the next year's package, so a closed period shows only what was said of its own basis.
+The first plan decided that when the run was saved. That fails if the period is closed afterwards, so it is decided when the run is read.
+
+A run clears only what it would have found. For transactions, that needs the date of a row even when another row could stand in its place, so a finding keeps that too.
+
+A test does random runs and sign-offs in four periods and a nightly series. After each step, every package must equal that of a firm which did only that period's steps.
+
+## Split rows
+
+The matcher took a split transfer's rows only if they stood together, so it used the books' order. Sorting the rows would end that, but would turn books that agree today into breaks: 60 and 40 need not be neighbours by amount.
+Up to 8 rows of one date and sign are now searched in full, which is 247 sums where there were 28. More would find sums by chance, so among more the order still matters, and the manual says so.
+A greedy search was not enough, since an early pair can take the movement that only other rows could have had. Three thousand random books give the same breaks when shuffled.
+
+## A lost file
+
+Without the lost file, nothing told which packages it bore on. The ledger now keeps, for each file of entries, Bloom filters of its registers and funds and its range of blocks, in about 530 bytes.
+An entry builds only on its own register, so a node passes over the registers in that filter and applies the rest. The ledger also keeps the last ID, so none is used again.
+
+Lost and out of reach look alike to a reader, and a file may come back. So nothing is given up by itself. `breaks give-up` needs the ledger to know of no copy, and is an entry.
+It costs the later entries of those registers too, since a run stores only what it changes. Runs that stood alone would fill the limit of 1 GiB in 50 nights at 100,000 breaks.
+
+## Backups
+
+Attachments may come to many gigabytes, so a backup is streamed, with each file on a line of its own. A restore cannot write packs, since their folder is named after a generation that does not exist yet.
+It leaves each file as an object of the new archive, and a query node moves them into the store under the writers' lease. For that, entries name an attachment by its SHA-256, and the head maps that to a file.

@@ -11,6 +11,7 @@ from pathlib import Path
 try:
     from checks.basics import Json, Rejected, require
     from checks.claims import claims
+    from checks.continuity import discontinuities
     from checks.document import Keys, read, verify
     from checks.history import check_no_conflict, is_one_log
     from checks.package import verify_package
@@ -58,6 +59,7 @@ def main() -> int:
                 "add what `ledgerproof prove link` makes from the certificates or whole packages, or verify each alone"
             )
             require(is_one_log(documents), f"nothing links the files into one log: {advice}")
+            lines += [f"WARNING: {line}." for line in discontinuities(documents)]
         except Rejected as reason:
             lines, status = [f"REJECTED: {reason}"], 1
     print("\n".join(lines))

@@ -38,6 +38,8 @@ def claims(document: Json, listed: list[Json] | None) -> str:
         counts = Counter(what for certificate in listed for what in warnings(certificate))
         lines = [f"certificates with {what}: {count}" for what, count in counts.items()]
         lines += unchecked_starts(document["package"], listed)
+    if package and any(entry["name"] == "openings.csv" for entry in package["files"]):
+        lines.append("some opening balances differ from the closing ones of the period before: openings.csv lists them")
     if "finality" in document and ("report" in document or listed):
         lines.append("the rows leave out the native coin, which has no events")
     warned = "".join(f"  WARNING: {line}.\n" for line in chain_warnings(document) + lines)

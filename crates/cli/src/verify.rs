@@ -100,6 +100,7 @@ impl Verify {
         let log = evidence::check_one_log(&files).map_err(|Rejection(reason)| Failure::Rejected(reason))?;
         let log = (self.one_log || files.len() > 1).then_some(log);
         let replayed = self.replay(&paths, &files).await?;
+        let discontinuities = evidence::discontinuities(&files);
         let verdicts = Vec::from_iter(places.into_iter().map(|(own, is_package)| {
             let mut verdicts = Vec::from_iter(own.clone().map(|nth| files[nth].verdict(replayed.get(&nth))));
             let mut first = verdicts.remove(0);
@@ -107,6 +108,7 @@ impl Verify {
                 first = first.of_package(&verdicts, self.replay.is_some());
                 first.warnings.extend(manifest.unchecked_starts(&files[own.start + 1..own.end]));
             }
+            first.warnings.extend(discontinuities.iter().filter(|(nth, _)| own.contains(nth)).map(|it| it.1.clone()));
             first
         }));
         if let Some(path) = &self.html {

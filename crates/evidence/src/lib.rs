@@ -4,6 +4,7 @@
 
 mod books;
 mod canonical;
+mod continuity;
 mod document;
 mod history;
 mod issue;
@@ -25,10 +26,11 @@ mod wallets;
 
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
+pub use continuity::discontinuities;
 pub use document::{Bound, Claim, Dispute, Document, Event, Extension, Head, Since};
 pub use history::{Conflict, check_no_conflict, check_one_log};
 pub use issue::{Draft, IssueError};
-pub use page::{BreakList, IndexPart, PAGE_STYLE, Preparation, ShownBreak};
+pub use page::{BreakList, IndexPart, Openings, PAGE_STYLE, Preparation, ShownBreak};
 pub use prover::{ProofError, Prover, Tree};
 pub use reconciliation::Amount;
 pub use rejection::Rejection;

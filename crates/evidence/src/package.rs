@@ -11,6 +11,8 @@ pub const MANIFEST: &str = "manifest.json";
 pub const INDEX_PAGE: &str = "index.html";
 pub const INDEX_TABLE: &str = "index.csv";
 pub const BREAKS_TABLE: &str = "breaks.csv";
+/// A package has it just if a closing balance of the period before is another under this period's lists.
+pub const OPENINGS_TABLE: &str = "openings.csv";
 
 /// How the name of a certificate that the preparer added begins.
 pub const INCLUDED: &str = "included";

@@ -4,10 +4,12 @@
 
 mod breaks;
 mod index;
+mod openings;
 mod reconciled;
 
 pub use breaks::{BreakList, ShownBreak};
 pub use index::IndexPart;
+pub use openings::Openings;
 
 use crate::report::Label;
 use crate::verdict::{rule_in_words, time};

@@ -1,6 +1,6 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
-use crate::package::Manifest;
+use crate::package::{Manifest, OPENINGS_TABLE};
 use crate::transactions::words;
 use crate::{Answer, Bound, Claim, Dispute, Extension, Replayed, Report, RuledToken, Signed, Unexplained, superseded};
 use corvid::{B256, ChainKind, Height, Millis};
@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 const NAMED_RULES: usize = 20;
 
 const UNCHECKED: &str = "The files that this manifest lists were not checked against it: verify the package's folder.";
+
+const RESTATED: &str = "Some opening balances differ from the closing ones of the period before";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Verdict {
@@ -38,8 +40,8 @@ impl Verdict {
             *counts.entry(first_sentence.split(':').next().unwrap_or_default().trim_end_matches('.')).or_default() += 1;
         }
         let all = certificates.len();
-        self.warnings =
-            counts.iter().map(|(what, count)| format!("{what}: in {count} of {all} certificates.")).collect();
+        self.warnings.retain(|line| line.starts_with(RESTATED));
+        self.warnings.extend(counts.iter().map(|(what, count)| format!("{what}: in {count} of {all} certificates.")));
         self.proved.push(format!(
             "The folder has every file that the manifest lists, unchanged, and no other. Its certificates ({all}) are \
              valid, and all have this block, these versions and this log."
@@ -174,6 +176,9 @@ impl Signed {
         let of_chain = warning::lines(chain.warning(chain_id).map(Warning::Chain));
         let of_report = match self.claim() {
             Claim::Certificate(bound, report) => warnings(report, (chain, chain_id, bound.block), replayed),
+            Claim::Package(_, manifest) if manifest.files.iter().any(|it| it.name == OPENINGS_TABLE) => {
+                vec![format!("{RESTATED}: {OPENINGS_TABLE} lists them, and the index says why.")]
+            }
             _ => Vec::new(),
         };
         Verdict {

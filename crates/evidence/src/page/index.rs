@@ -1,6 +1,6 @@
 //! The page that opens a package: what it is, a line for each certificate, and each fund's figures in whole tokens.
 
-use super::{BreakList, Preparation, frame, rows, table};
+use super::{BreakList, Openings, Preparation, frame, openings, rows, table};
 use crate::package::{INDEX_TABLE, MANIFEST, Manifest};
 use crate::verdict::time;
 use crate::{Bound, Claim, Signed};
@@ -44,7 +44,7 @@ impl IndexPart {
 }
 
 impl Manifest {
-    pub fn index_page(&self, bound: &Bound, parts: &[IndexPart], breaks: &BreakList) -> String {
+    pub fn index_page(&self, bound: &Bound, parts: &[IndexPart], before: &[Openings], breaks: &BreakList) -> String {
         let prepared = Preparation { time_ms: self.issued_ms, by: self.prepared_by.clone() };
         let terms = html! {
             dt { "Closed" } dd { (time(self.closed_ms)) }
@@ -63,6 +63,7 @@ impl Manifest {
             }
             h2 { "Certificates: " (parts.len()) }
             (table(&["Of", "File"], &["Rows", "Warnings"], parts.iter().map(|part| part.summary.clone())))
+            (openings::markup(before))
             (breaks.markup())
             p { (super::LEGEND) }
             @for part in parts { (part.figures) }

@@ -10,9 +10,9 @@ use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::{collections::HashMap, fs, time::Instant};
 
-const OAK: u64 = 0xa << 40;
-const ELM: u64 = 0xb << 40;
-const CASH: u64 = 1 << 40;
+pub const OAK: u64 = 0xa << 40;
+pub const ELM: u64 = 0xb << 40;
+pub const CASH: u64 = 1 << 40;
 const GOLD: u64 = 2 << 40;
 
 /// It must stay text in a terminal, a spreadsheet and a page.
@@ -69,6 +69,18 @@ impl Desk {
         Ok(Vec::from_iter(listed["breaks"].as_array().context("breaks")?.iter().map(words)).join(", "))
     }
 
+    /// The options that `verify` needs.
+    pub async fn keys(&self) -> Result<String> {
+        let keys = self.json(0, "keys list").await?;
+        Ok(format!("--chain-key {} --cluster-key {}", keys["chain_key"], keys["cluster_keys"][0]).replace('"', ""))
+    }
+
+    pub fn verify_in_python(&self, line: &str) -> Result<std::process::Output> {
+        let mut command = std::process::Command::new(std::env::var("VERIFIER_PYTHON").unwrap_or("python3".into()));
+        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py")).args(line.split(' '));
+        Ok(command.current_dir(&self.dir).output()?)
+    }
+
     /// The breaks in a new package of a fund.
     pub async fn package(&self, fund: &str, period: &str) -> Result<String> {
         let out = format!("package-{}", rand::random::<u64>());
@@ -102,7 +114,7 @@ impl Desk {
 }
 
 /// Oak has 1,000 of `CASH` and 50 of `GOLD`, and Elm 300 of `CASH`. The last node only answers.
-async fn firm() -> Result<(World, [Desk; 3])> {
+pub async fn firm() -> Result<(World, [Desk; 3])> {
     let log = |(block, token, wallet, amount): (u64, u64, u64, u64)| {
         let topics = [corvid::B256::new(TRANSFER).to_string(), format!("{:#066x}", 9), format!("{wallet:#066x}")];
         format!(
@@ -413,8 +425,7 @@ async fn make_package() -> Result<(World, [Desk; 3], String)> {
     bob.run(0, "breaks approve B-2").await?;
     ann.save("--save fy25", &[BOOKS[1], ("Oak", GOLD, 50)]).await?;
     bob.run(0, "certify Oak --period Q1 --preparer Partner --out pack/").await?;
-    let keys = bob.json(0, "keys list").await?;
-    let keys = format!("--chain-key {} --cluster-key {}", keys["chain_key"], keys["cluster_keys"][0]).replace('"', "");
+    let keys = bob.keys().await?;
     Ok((world, [ann, bob, eve], keys))
 }
 
@@ -456,12 +467,8 @@ async fn a_package_lists_its_funds_breaks_with_both_names_and_is_its_makers() ->
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the Python verifier's packages"]
 async fn the_python_verifier_checks_a_package_with_breaks() -> Result<()> {
-    let (world, _, keys) = make_package().await?;
-    let verify = || {
-        let mut command = std::process::Command::new(std::env::var("VERIFIER_PYTHON").unwrap_or("python3".into()));
-        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verifier/verify.py")).arg("pack").args(keys.split(' '));
-        command.current_dir(&world.turn.site.dir).output().map(|output| output.status.code())
-    };
+    let (world, [ann, ..], keys) = make_package().await?;
+    let verify = || ann.verify_in_python(&format!("pack {keys}")).map(|output| output.status.code());
     assert_eq!(verify()?, Some(0));
     fs::write(world.turn.site.dir.join("pack/B-2 file 1 advice.pdf"), "other")?;
     assert_eq!(verify()?, Some(1));

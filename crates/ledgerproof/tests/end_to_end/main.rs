@@ -19,6 +19,7 @@ mod forks;
 mod interface;
 mod manual;
 mod marks;
+mod openings;
 mod operations;
 mod overload;
 mod promises;

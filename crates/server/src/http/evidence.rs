@@ -1,6 +1,7 @@
 //! Certificates and proofs. They are given for certified blocks only, and noted in the query log like any answer.
 
 mod issuer;
+mod openings;
 mod package;
 mod packing;
 mod report;

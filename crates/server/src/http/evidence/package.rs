@@ -1,6 +1,7 @@
 //! A closed period's package, as one ZIP file: a certificate for each fund, two indexes, the breaks and the signed manifest.
 
 use super::issuer::{CutOffs, Issuer, secret};
+use super::openings::openings;
 use super::packing::{Packed, Packer};
 use super::schedule::Scheduled;
 use super::{Kind, ROW_BYTES, report};
@@ -69,7 +70,8 @@ pub struct PackageOrder {
 /// A closed period's package.
 #[utoipa::path(post, path = "/v1/package", request_body = PackageOrder, responses(
     (status = OK, content_type = "application/zip", description = "A certificate for each fund, `index.html`, \
-        `index.csv`, `breaks.csv` and its attachments if a reconciliation was saved, and the signed `manifest.json`."),
+        `index.csv`, `breaks.csv` and its attachments if a reconciliation was saved, `openings.csv` if an opening balance \
+        is not the closing one of the period before, and the signed `manifest.json`."),
     ApiError,
 ))]
 pub async fn package(
@@ -96,6 +98,8 @@ pub async fn package(
 
     let Scheduled { list, table, attachments } =
         scheduled(&node, &caller, (order.period, &bound), &subjects, &memory).await?;
+    let is_of_all = order.funds.is_none() && order.wallets.is_none();
+    let (before, restated) = openings(&node, &caller, (period, &bound), (&subjects, is_of_all), &memory).await?;
     let attachments = stream::iter(attachments).then({
         let (node, view) = (node.clone(), bound.view.clone());
         move |(name, sha256)| {
@@ -119,7 +123,15 @@ pub async fn package(
     .await?;
     let (stamp, packer) = (
         bound.stamp(),
-        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), list, memory.clone()),
+        Packer::new(
+            blank.clone(),
+            manifest,
+            secret,
+            bound.stamp(),
+            from_block.is_some(),
+            (before, list),
+            memory.clone(),
+        ),
     );
     let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, rules, memory });
     let certificates = stream::iter(files).map(move |(name, subject)| {
@@ -129,7 +141,7 @@ pub async fn package(
     });
     let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
     let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
-    let files = certificates.chain(stream::iter(table).map(Ok)).chain(attachments);
+    let files = certificates.chain(stream::iter(table.into_iter().chain(restated)).map(Ok)).chain(attachments);
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
     let export = Export::prepare(packer.pack(files.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(stamp, export.send("application/zip")))
@@ -262,6 +274,19 @@ impl Including {
     }
 }
 
+/// Asks again while some history is being read.
+pub async fn once_ready<T, F: Future<Output = std::result::Result<T, HoldingsError>>>(
+    ask: impl Fn() -> F,
+) -> Result<T> {
+    let mut attempts = 1..ATTEMPTS;
+    loop {
+        match ask().await {
+            Err(HoldingsError::NotReady(_)) if attempts.next().is_some() => {}
+            answer => return Ok(answer?),
+        }
+    }
+}
+
 struct Maker {
     node: Arc<Node>,
     bound: Bound,
@@ -277,13 +302,9 @@ struct Maker {
 
 impl Maker {
     async fn certify(self: Arc<Self>, name: String, subject: Subject) -> Result<Packed> {
-        let (as_of, mut attempts) = (as_of(&self.bound), 1..ATTEMPTS);
-        let figures = loop {
-            match report::Figures::read(&self.node.holdings, &as_of, &subject, self.from_block).await {
-                Err(HoldingsError::NotReady(_)) if attempts.next().is_some() => {}
-                figures => break figures?,
-            }
-        };
+        let as_of = as_of(&self.bound);
+        let figures =
+            once_ready(|| report::Figures::read(&self.node.holdings, &as_of, &subject, self.from_block)).await?;
         let rows = figures.len() + self.rules;
         let held = self.memory.try_hold(self.memory.capped(rows * ROW_BYTES) / 2)?;
         long_work(rows, move || {

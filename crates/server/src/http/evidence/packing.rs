@@ -6,7 +6,7 @@ use api::rows::Rows;
 use bytes::Bytes;
 use corvid::B256;
 use evidence::package::{Entry, INDEX_PAGE, INDEX_TABLE, MANIFEST, Manifest};
-use evidence::{Answer, BreakList, Draft, IndexPart, Signed};
+use evidence::{Answer, BreakList, Draft, IndexPart, Openings, Signed};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, TryStreamExt};
 use holdings::{Subject, long_work};
@@ -112,7 +112,7 @@ pub struct Packer {
     /// The indexes stay charged to it.
     memory: Account,
     parts: Vec<(Entry, Option<IndexPart>, Bytes)>,
-    breaks: BreakList,
+    sections: (Vec<Openings>, BreakList),
     zip: ZipWriter<StreamWriter<Written>>,
     written: Written,
 }
@@ -124,7 +124,7 @@ impl Packer {
         secret: B256,
         stamp: Stamp,
         has_statements: bool,
-        breaks: BreakList,
+        sections: (Vec<Openings>, BreakList),
         memory: Account,
     ) -> Self {
         let columns = if has_statements { OF_STATEMENTS } else { OF_HOLDINGS }.split(' ');
@@ -137,7 +137,7 @@ impl Packer {
             heading,
             memory,
             parts: Vec::new(),
-            breaks,
+            sections,
             zip: ZipWriter::new_stream(written.clone()),
             written,
         }
@@ -165,7 +165,9 @@ impl Packer {
     }
 
     fn finish(self) -> Result<Bytes> {
-        let Self { blank, mut manifest, secret, heading, mut parts, breaks, mut zip, written, .. } = self;
+        let Self {
+            blank, mut manifest, secret, heading, mut parts, sections: (before, breaks), mut zip, written, ..
+        } = self;
         parts.sort_by_cached_key(|(Entry { fund, name, .. }, ..)| (fund.is_none(), fund.clone(), name.clone()));
         let (mut pages, mut table) = (Vec::new(), heading.to_vec());
         for (entry, page, rows) in parts {
@@ -174,7 +176,7 @@ impl Packer {
             table.extend_from_slice(&rows);
         }
         let mut add = |name, file: &[u8]| zip.add_prepared_file(compressed(name, file)?).map_err(ApiError::unavailable);
-        let page = manifest.index_page(blank.bound.as_ref().expect("a period has a bound"), &pages, &breaks);
+        let page = manifest.index_page(blank.bound.as_ref().expect("a period has a bound"), &pages, &before, &breaks);
         for (name, file) in [(INDEX_PAGE, page.as_bytes()), (INDEX_TABLE, &table)] {
             manifest.files.push(Entry::new(name.into(), file, None));
             add(name, file)?;
