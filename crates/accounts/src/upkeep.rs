@@ -3,7 +3,8 @@
 
 use crate::format::{self, Collector, Files, Malformed};
 use crate::{Family, Fingerprint, ReadError};
-use corvid::{B256, Height, Span};
+use corvid::{Address, B256, Height, Span};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::accounts::{AccountsWork, Measured, Run, Runs};
 use ledger::runs::{Merge, RunChange, RunTask, RunWork, Shape};
@@ -13,6 +14,7 @@ use segment::{Decoder, Reader};
 use std::sync::Arc;
 use std::time::Duration;
 use store::Store;
+use tokio::sync::Semaphore;
 
 /// For each worker core, the memory of the legs that make one run. A second run fills while that is written.
 const RUN_BYTES_PER_CORE: u64 = 128 << 20;
@@ -30,6 +32,12 @@ const PARTS_AT_ONCE: usize = 16;
 
 /// A merge of so many inputs makes shards of twice the size, so that it reads each in larger parts.
 const MANY_INPUTS: usize = 64;
+
+/// The most that one account may have in a merge. Its shard is written in one node's memory, where it takes twice that.
+const MOST_ACCOUNT_BYTES: u64 = 1 << 30;
+
+/// For each worker core, the inputs of all shards that are being merged. A larger one leaves a quarter of this to the others.
+const MERGE_MIB_PER_CORE: u32 = 256;
 
 /// For the directories of a merge's inputs, each of which serves several of its shards.
 const CACHE_BYTES: u64 = 64 << 20;
@@ -70,6 +78,8 @@ pub struct Upkeep {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     files: Files,
+    /// The MiB that merges may still take, and the most that one shard counts as.
+    merge_room: (Arc<Semaphore>, u32),
 }
 
 pub struct Batch {
@@ -89,9 +99,11 @@ impl Upkeep {
 
     /// It does nothing until it is [run](Self::run).
     pub fn new(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
+        let room = MERGE_MIB_PER_CORE * config.threads.max(1) as u32;
+        let merge_room = (Arc::new(Semaphore::new(room as usize)), room / 4 * 3);
         let (runs, files) =
             (runs::Upkeep::new(config, ledger.clone(), store.clone()), Files::new(store.clone(), CACHE_BYTES));
-        Arc::new(Self { runs, ledger, store, files })
+        Arc::new(Self { runs, ledger, store, files, merge_room })
     }
 
     /// It spawns nothing, and never ends.
@@ -261,32 +273,58 @@ impl runs::Index for Upkeep {
     }
 
     fn merged_shape(view: &State, inputs: &[&Run], shard_bits: u8, _: &MergePolicy) -> Option<Shape> {
-        let files = inputs.iter().flat_map(|run| &run.shards).filter_map(|&id| view.files.get(id));
+        let sizes = |run: &&Run| Vec::from_iter(run.shards.iter().filter_map(|&id| Some(view.files.get(id)?.bytes)));
+        let sizes = Vec::from_iter(inputs.iter().map(sizes));
         let least = least_shard_bits(runs::owner_bits(view), inputs.iter().map(|run| run.checksum.count).sum());
-        let bytes = files.map(|file| file.bytes).sum::<u64>() >> u8::from(inputs.len() >= MANY_INPUTS);
-        Some(format::shape_for(bytes, shard_bits.max(least)))
+        let bytes = sizes.iter().flatten().sum::<u64>() >> u8::from(inputs.len() >= MANY_INPUTS);
+        let fits = sizes.iter().map(|shards| busiest_account_bytes(shards)).sum::<u64>() <= MOST_ACCOUNT_BYTES;
+        fits.then(|| format::shape_for(bytes, shard_bits.max(least)))
+    }
+
+    /// Every mint and burn is a leg of the zero address.
+    fn busiest_shard(shape: Shape) -> Option<u32> {
+        Some(format::shard_of(&Address::ZERO, shape.shard_bits))
     }
 
     async fn merge(&self, view: &State, family: Family, merge: &Merge<Fingerprint>, nth: u32) -> Result<Built, Error> {
         let (shape, runs) = (merge.shape, view.accounts.of(family));
-        let part = async |input: &Run| {
-            let id = input.shards[nth as usize >> (shape.shard_bits - input.shape.shard_bits)];
-            let part = self.files.part(view.files.get(id).ok_or(Error::Unlisted)?, shape, nth).await;
-            part.map_err(|error| match error == ReadError::Unavailable(Malformed.to_string()) {
-                true => Error::Malformed,
-                false => Error::Unavailable(error.to_string()),
-            })
-        };
-        let mut reads = Vec::from_iter(merge.inputs.iter().map(|input| part(&runs.by_id[input]).boxed()));
+        let file =
+            |input: &Run| view.files.get(input.shards[nth as usize >> (shape.shard_bits - input.shape.shard_bits)]);
+        let files = merge.inputs.iter().map(|input| file(&runs.by_id[input])).collect::<Option<Vec<_>>>();
+        let mut files = files.ok_or(Error::Unlisted)?;
         // So that the shards of one merge do not all turn to the same store at once.
-        reads.rotate_left((jobs::scatter(nth) % merge.inputs.len() as u64) as usize);
-        let parts: Vec<_> = stream::iter(reads).buffer_unordered(PARTS_AT_ONCE).try_collect().boxed().await?;
+        files.rotate_left((jobs::scatter(nth) % merge.inputs.len() as u64) as usize);
+        let ranges = read_all(files.iter().map(|file| self.files.pages_of(file, shape, nth).boxed()).collect()).await?;
+        let (mib, (room, most)) = (ranges.iter().map(|it| it.end - it.start).sum::<u64>() >> 20, &self.merge_room);
+        let room = room.clone().acquire_many_owned(mib.min((*most).into()) as u32).await.expect("it is never closed");
+        let parts = read_all(files.iter().map(|file| self.files.part(file, shape, nth).boxed()).collect()).await?;
         let (dictionary, contracts) = (view.contracts.clone(), view.contracts.version());
         let built = self.runs.compute(move || format::merge(parts, shape, nth, &dictionary)).await?;
         let work = move |files: Vec<_>| {
+            // It is held until the shard has been stored.
+            let _ = &room;
             let runs = RunWork::Shard(files[0], built.read_back);
             Work::Accounts(Box::new(AccountsWork { runs, contracts, measured: Vec::new() }))
         };
         Ok(Built { shape, shards: vec![(nth, built.files)], work: Box::new(work) })
+    }
+}
+
+/// Something of each of a merge's inputs, in no order.
+async fn read_all<T: Send>(reads: Vec<BoxFuture<'_, Result<T, ReadError>>>) -> Result<Vec<T>, Error> {
+    let all = stream::iter(reads).buffer_unordered(PARTS_AT_ONCE).try_collect().boxed().await;
+    all.map_err(|error| match error == ReadError::Unavailable(Malformed.to_string()) {
+        true => Error::Malformed,
+        false => Error::Unavailable(error.to_string()),
+    })
+}
+
+/// About what one account has of a run with such shards. Keys are evenly spread, so its shard stands out by that much.
+fn busiest_account_bytes(shards: &[u64]) -> u64 {
+    /// The zero address has about this part of a chain's bytes.
+    const USUAL_SHARE: u64 = 20;
+    match shards {
+        [only] => only / USUAL_SHARE,
+        _ => shards.iter().max().zip(shards.iter().min()).map_or(0, |(most, least)| most - least),
     }
 }

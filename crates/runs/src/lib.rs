@@ -113,6 +113,11 @@ pub trait Index: Send + Sync + Sized + 'static {
         policy: &MergePolicy,
     ) -> Option<Shape>;
 
+    /// The shard that has a good part of all entries, however many there are.
+    fn busiest_shard(_: Shape) -> Option<u32> {
+        None
+    }
+
     /// Makes one shard of a merge.
     fn merge(
         &self,
@@ -204,6 +209,7 @@ impl<I: Index> Upkeep<I> {
         let work = |files: &mut NewFiles<'_>| {
             let add = |(shard, bytes): &(u32, Bytes)| match is_interim {
                 true => files.add_interim(bytes),
+                false if schedule::is_outsize::<I>(*shape, *shard) => files.add(bytes),
                 false => files.add_keyed(store::shard_key(owner_bits, *shape, *shard), bytes),
             };
             work(shards.iter().map(add).collect())

@@ -7,6 +7,7 @@ use jobs::Runner;
 use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
 use ledger::{Command, Loss, State};
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -107,13 +108,23 @@ impl<I: Index> Upkeep<I> {
                 runs.by_id.len() >= self.config.merges.urgent_runs && !schedule::may_seal(view, self.here());
             for (&merge, begun) in &runs.merges {
                 let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
-                let mine = open.filter(|&nth| mergers.of(merge, begun.shape, nth) == Some(self.here()));
-                own.extend(mine.map(|nth| Shard { family, merge, nth, is_urgent }));
+                for nth in open {
+                    let [first, second] = mergers.of::<I>(merge, begun.shape, nth).map(|it| it == Some(self.here()));
+                    let is_large = begun.shape.shard_bits >= schedule::LARGE_SHARD_BITS;
+                    // The longest go first, and two nodes meet in the middle of the shards that either may write.
+                    let rank = (!first, !schedule::is_outsize::<I>(begun.shape, nth) && is_large);
+                    let turn = if first { (Reverse(merge.0), nth) } else { (Reverse(!merge.0), !nth) };
+                    own.extend((first || (second && is_urgent)).then_some((
+                        rank,
+                        turn,
+                        Shard { family, merge, nth, is_urgent },
+                    )));
+                }
             }
         }
-        own.retain(|shard| view.leases.is_free(&I::task(shard.family, RunTask::Shard(shard.merge, shard.nth))));
-        own.sort_by_key(|shard| std::cmp::Reverse(shard.merge));
-        own
+        own.retain(|(.., it)| view.leases.is_free(&I::task(it.family, RunTask::Shard(it.merge, it.nth))));
+        own.sort_by_key(|&(rank, turn, _)| (rank, turn));
+        own.into_iter().map(|(.., shard)| shard).collect()
     }
 }
 

@@ -20,6 +20,9 @@ const MANY_RUNS: usize = 256;
 /// What a run counts as beside its entries, so that those with none are merged too.
 const EMPTY_WEIGHT: u64 = 1024;
 
+/// A run with so many bits has more shards than any cluster has ranges of keys, and so has them for its size.
+pub const LARGE_SHARD_BITS: u8 = 6;
+
 /// So many times the runs that a merge needs must follow an interim one. They may be larger than it.
 const INTERIM_MARGIN: usize = 3;
 
@@ -128,12 +131,24 @@ impl<'a> Mergers<'a> {
     }
 
     /// The stores that will have it take turns, since one copy then need not be sent. Failing those, all workers do.
-    pub fn of(&self, id: MergeId, shape: Shape, shard: u32) -> Option<&'a NodeName> {
+    ///
+    /// In a large merge, the second takes the shard if it runs out of its own first.
+    pub fn of<I: Index>(&self, id: MergeId, shape: Shape, shard: u32) -> [Option<&'a NodeName>; 2] {
         let owners = self.owners.of(shard_key(self.owner_bits, shape, shard)).iter().take(COPIES_BESIDE_FOLDER);
         let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
-        let workers = if owners.is_empty() { &self.workers } else { &owners };
-        workers.get((id.0 as usize + shard as usize).checked_rem(workers.len())?).copied()
+        if owners.is_empty() || is_outsize::<I>(shape, shard) {
+            let nth = (jobs::scatter((id.0, shard)) as usize).checked_rem(self.workers.len());
+            return [nth.map(|nth| self.workers[nth]), None];
+        }
+        let [first, second] = [0, 1].map(|turn| owners[(id.0 as usize + shard as usize + turn) % owners.len()]);
+        [Some(first), Some(second).filter(|_| shape.shard_bits >= LARGE_SHARD_BITS)]
     }
+}
+
+/// Whether it is [far larger](Index::busiest_shard) than the others. Those of all runs would fill and hold up the same owners, so
+/// any worker writes and keeps it.
+pub fn is_outsize<I: Index>(shape: Shape, shard: u32) -> bool {
+    shape.shard_bits >= LARGE_SHARD_BITS && I::busiest_shard(shape) == Some(shard)
 }
 
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.
@@ -172,13 +187,24 @@ pub fn next_merge<I: Index>(
     let mut runs: Vec<&Run<I::Checksum>> = free.map(|(_, run)| &**run).collect();
     runs.sort_by_key(|run| run.checksum.entries());
     let entries = Vec::from_iter(runs.iter().map(|run| run.checksum.entries()));
-    let mut counts = worth_merging(&entries, policy).into_iter().rev().filter(|&count| count >= least);
-    let (inputs, shape) = counts.find_map(|count| {
+    let shape_of = |count: usize| {
         let inputs = &runs[..count];
-        Some((inputs, I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)?))
-    })?;
+        I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
+    };
+    let counts = worth_merging(&entries, policy);
+    counts.last().filter(|&&count| count >= least)?;
+    let count = even_share(&counts, |count| shape_of(count).is_some())?;
+    let (inputs, shape) = (&runs[..count], shape_of(count)?);
     let is_readable = inputs.iter().flat_map(|run| &run.shards).all(|&file| view.file_loss(file).is_none());
     is_readable.then(|| (inputs.iter().map(|run| run.shards[0]).collect(), shape))
+}
+
+/// The last of `counts`, or if that does not fit one run, an even share of it. So none are left that are too few to merge.
+fn even_share(counts: &[usize], fits: impl Fn(usize) -> bool) -> Option<usize> {
+    let all = *counts.last()?;
+    let fitting = if fits(all) { counts } else { &counts[..counts.partition_point(|&count| fits(count))] };
+    let share = all.div_ceil(all.div_ceil(*fitting.last()?));
+    fitting.iter().copied().find(|&count| count >= share)
 }
 
 /// Each number of the first runs that is worth merging, in order. `entries` has their sizes, from the smallest.
@@ -241,6 +267,19 @@ mod tests {
                 merged as f64 / left.iter().sum::<u64>() as f64
             );
             assert!(left.len() < 8 && merged <= left.iter().sum(), "{runs}: {left:?}, {merged}");
+        }
+    }
+
+    #[test]
+    fn runs_that_do_not_fit_one_merge_are_shared_evenly_among_several() {
+        for (runs, most, expected) in [(40, 45, &[40][..]), (47, 45, &[24, 23]), (100, 45, &[34, 33, 33]), (20, 7, &[])]
+        {
+            let mut left = runs;
+            let merges = std::iter::from_fn(|| {
+                even_share(&worth_merging(&vec![32 << 20; left], &POLICY), |count| count <= most)
+                    .inspect(|it| left -= it)
+            });
+            assert_eq!(Vec::from_iter(merges), expected);
         }
     }
 

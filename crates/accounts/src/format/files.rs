@@ -115,15 +115,21 @@ impl Files {
         self.open(file).await?.facts().await
     }
 
-    /// The bytes of an input's shard that go into shard `nth` of a merge of this shape.
-    pub async fn part(&self, file: &File, shape: Shape, nth: u32) -> Result<Part, ReadError> {
-        let (shard, place) = (self.open(file).await?, Place { bits: shape.shard_bits, nth });
-        let start = shard.border(Key::first_with(nth, place.bits)).await?.start;
+    /// The pages of an input's shard that have accounts for shard `nth` of a merge of this shape.
+    pub async fn pages_of(&self, file: &File, shape: Shape, nth: u32) -> Result<Range<u64>, ReadError> {
+        let shard = self.open(file).await?;
+        let start = shard.border(Key::first_with(nth, shape.shard_bits)).await?.start;
         let end = match nth + 1 < shape.shards() {
-            true => shard.border(Key::first_with(nth + 1, place.bits)).await?.end,
+            true => shard.border(Key::first_with(nth + 1, shape.shard_bits)).await?.end,
             false => shard.footer.page_bytes,
         };
-        require(start <= end)?;
+        Ok(require(start <= end).map(|()| start..end)?)
+    }
+
+    /// Those pages, with the facts that go there.
+    pub async fn part(&self, file: &File, shape: Shape, nth: u32) -> Result<Part, ReadError> {
+        let (shard, place) = (self.open(file).await?, Place { bits: shape.shard_bits, nth });
+        let Range { start, end } = self.pages_of(file, shape, nth).await?;
         let (facts, pages) = try_join(shard.own_facts(place), shard.read(start..end + WINDOW as u64)).await?;
         Ok(Part { first_block: shard.footer.span.start, facts, pages })
     }
