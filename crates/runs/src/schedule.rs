@@ -185,6 +185,9 @@ pub fn next_merge<I: Index>(
     let merging = all.merging();
     let free = all.by_id.iter().filter(|(id, _)| !merging.contains(id));
     let mut runs: Vec<&Run<I::Checksum>> = free.map(|(_, run)| &**run).collect();
+    let may_grow =
+        |run: &Run<_>| I::merged_shape(view, &[run; GROWTH as usize], run.shape.shard_bits, policy).is_some();
+    runs.retain(|run| run.shape.shard_bits < LARGE_SHARD_BITS || may_grow(run));
     runs.sort_by_key(|run| run.checksum.entries());
     let entries = Vec::from_iter(runs.iter().map(|run| run.checksum.entries()));
     let shape_of = |count: usize| {
