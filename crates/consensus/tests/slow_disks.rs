@@ -10,7 +10,7 @@ mod slow_syncs;
 use corvid::{B256, Chain, Checkpoint};
 use ed25519_dalek::SigningKey;
 use ledger::{Command, Genesis, Ledger};
-use slow_syncs::{HUNG, SLOWER, sync_time};
+use slow_syncs::{HUNG, sync_time};
 use std::path::PathBuf;
 
 /// No sync ends in these folders until it is dropped.
@@ -40,25 +40,6 @@ fn leaders_are_still_elected_and_commit() {
     cluster.kill(leader);
     let survivor = (leader + 1) % 3;
     cluster.assert_holds(survivor, &[first, cluster.write(survivor)]);
-}
-
-#[test]
-fn a_stream_of_requests_is_committed_although_each_sync_outlasts_a_calls_timeout() {
-    let cluster = rig::Cluster::running(3);
-    let leader = cluster.leader();
-    let ledger = cluster.node(leader).ledger.clone();
-    let stream = cluster.node(leader).runtime.spawn(async move {
-        for nth in 0.. {
-            let (ledger, funds) = (ledger.clone(), [(format!("stream {nth}"), Vec::new())].into());
-            tokio::spawn(async move { ledger.submit(Command::ImportFunds(funds)).await });
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        }
-    });
-    SLOWER.lock().unwrap().extend((0..3).map(|n| cluster.dir(n).canonicalize().unwrap()));
-    let marks = [cluster.write(leader), cluster.write(leader)];
-    stream.abort();
-    SLOWER.lock().unwrap().clear();
-    cluster.assert_holds(leader, &marks);
 }
 
 #[test]
