@@ -178,7 +178,7 @@ impl Spool {
         copy.file.write_all_at(&append.bytes, append.offset)?;
         (copy.length, copy.used) = (copy.length.max(append.offset + append.bytes.len() as u64), Instant::now());
         if append.syncs {
-            let synced = copy.file.sync_data().and_then(|()| copy.folder.take().map_or(Ok(()), |it| it.sync_all()));
+            let synced = sync(&copy.file, copy.folder.take());
             self.note_sync(synced.map_err(durable::failed_sync))?;
         }
         // If the folder was removed or replaced, or a volume was mounted over it, no collector would find these bytes.
@@ -308,6 +308,16 @@ impl Spool {
     fn path(&self, stream: StreamId) -> PathBuf {
         self.dir.join(format!("{stream}{STREAM_SUFFIX}"))
     }
+}
+
+/// Both at once. On a slow disk, the lines that wait behind a stream's first would otherwise wait for three syncs.
+fn sync(file: &File, folder: Option<File>) -> io::Result<()> {
+    let Some(folder) = &folder else { return file.sync_data() };
+    std::thread::scope(|scope| {
+        let beside = std::thread::Builder::new().spawn_scoped(scope, || folder.sync_all());
+        let synced = file.sync_data();
+        synced.and(beside.map_or_else(|_| folder.sync_all(), |thread| thread.join().expect("a sync does not panic")))
+    })
 }
 
 fn read_header(file: File) -> Option<Header> {

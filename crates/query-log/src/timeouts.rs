@@ -13,7 +13,8 @@ pub struct Timeouts {
     pub mark: Duration,
     /// A stream ends after so long without a line. Its last mark then shows exactly what it had.
     pub quiet: Duration,
-    /// How long a collector waits for the lines that are on their way. The rest go in the next stream.
+    /// How long a collector waits for the lines that are on their way. The rest begin again in the next stream, and so
+    /// on a slow disk they would run out of time if this were short.
     pub seal: Duration,
     /// How long a collector waits for a node that is up.
     pub collect: Duration,
@@ -29,7 +30,7 @@ impl Timeouts {
         slow_holder: Duration::from_millis(200),
         mark: Duration::from_millis(250),
         quiet: Duration::from_secs(3),
-        seal: Duration::from_millis(500),
+        seal: Duration::from_secs(2),
         collect: Duration::from_secs(3),
         turn: Duration::from_secs(15),
         read: Duration::from_secs(10),

@@ -65,6 +65,10 @@ impl Problem {
         }
     }
 
+    fn holds(self, links: &Links) -> bool {
+        links.ledger.vitals().problem(self.text()).is_some()
+    }
+
     pub fn set(self, links: &Links, holds: bool) {
         links.ledger.vitals().set_problem(self.text(), holds.then(|| self.text().into()));
     }

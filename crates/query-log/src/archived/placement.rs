@@ -91,8 +91,9 @@ impl<'a> Placer<'a> {
     }
 
     async fn send(&self, store: &NodeName, keep: &Keep) -> Option<Verdict> {
-        // A store whose share is full reads the archive first.
-        let wait = if self.are_new { self.links.timeouts.collect } else { self.links.timeouts.read };
+        // A store whose share is full reads the archive first. If none took the last round in time, all disks may be slow.
+        let is_prompt = self.are_new && !super::Problem::Spooled.holds(self.links);
+        let wait = if is_prompt { self.links.timeouts.collect } else { self.links.timeouts.read };
         let patience = wait + Duration::from_secs(keep.bytes.len() as u64 / SLOWEST_BYTES_A_SECOND);
         let reply = self.links.transfer(store, keep, patience).await.flatten();
         match &reply {
