@@ -25,6 +25,7 @@ found it, its cause, the fix and the wrong guesses.
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
 - [record](record.md): why the record is the ledger's own log, why each start is a new Raft member, the model, and the costs. It reverses the two above
 - [register-of-breaks](register-of-breaks.md): keeping what people say in files of the store, making each entry once, and why a break stands apart in each period
+- [room-for-indexes](room-for-indexes.md): indexes before events and in two zones, an even deal of shards, and a refill that yields
 - [zones](zones.md): who votes, where copies may be, and how much room repair leaves when a zone is lost
 - [reads-by-voters](reads-by-voters.md): confirming reads while the leader is silent
 - [catalogue-at-scale](catalogue-at-scale.md): fewer segments, no walks, and mirrors that keep their state
@@ -137,6 +138,7 @@ found it, its cause, the fix and the wrong guesses.
 - [encoded-aggregates](encoded-aggregates.md): sums on runs, IDs and 128-bit amounts
 - [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
 - [account-reads](account-reads.md): the tip without index files, one rule for long scans, and emitters without keepers
+- [table-of-emitters](table-of-emitters.md): why one worker reads the lists of emitters for all, and no question reads them on demand
 - [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator
 - [slow-nodes](slow-nodes.md): going round a node that is slow but alive
 - [five-rules-for-periods](five-rules-for-periods.md): a complete list for open tables, `--so-far`, and the mark `final`

@@ -38,7 +38,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | `slow-stores-are-asked-for-whole-pages`, again | Fixed: too many background scans computed at once. One question in about 300 still times out | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `all_scans_may_wait_at_once_but_only_one_for_each_core_computes` |
-| slow-syncs-everywhere-stop-reads | Open, and not tried. The leader's refusal of reads after 10 s without a commit is now only a backstop for disputes | | |
+| slow-syncs-everywhere-stop-reads | Fixed for syncs of 2 s, where 1 question of 901 still failed. Longer ones are open | [slow-syncs-everywhere-stop-reads](bugs/slow-syncs-everywhere-stop-reads.md) | None in CI |
 | unknown-rate-limit-starves-w, short-list-of-receipts-stops-w | Open, and not tried | | |
 
 ### Admins' changes and sign-in

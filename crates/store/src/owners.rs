@@ -12,15 +12,15 @@ const MOST_OWNER_BITS: u8 = 5;
 /// A run with two to this power of shards in each range places each by itself. Whole ranges fill stores unevenly.
 const FINE_BITS: u8 = 3;
 
-/// An index with more runs than this is being merged after a backfill or a rebuild.
-const MANY_RUNS: usize = 32;
+/// Only the merges after a backfill or a rebuild take more runs than this at once.
+const MANY_INPUTS: usize = 16;
 
 /// Whether history's files are still being written, or most of an index's are about to be replaced.
 ///
 /// Copies that are moved or added meanwhile take the disks and links from that work, and many are soon deleted.
 pub(crate) fn are_files_unsettled(view: &State) -> bool {
-    let runs = view.accounts.iter().map(|(_, runs)| runs.by_id.len()).chain([view.locator.by_id.len()]);
-    view.log.fresh_ranges().next().is_some() || runs.max() > Some(MANY_RUNS)
+    let inputs = view.accounts.iter().map(|(_, runs)| runs.merging().len()).chain([view.locator.merging().len()]);
+    view.log.fresh_ranges().next().is_some() || inputs.max() > Some(MANY_INPUTS)
 }
 
 /// The leading bits of a key that name its range. There are about as many ranges as stores, unless each has every file.

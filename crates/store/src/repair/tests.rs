@@ -193,6 +193,23 @@ fn balancing_waits_while_a_lost_node_is_repaired() {
 }
 
 #[test]
+fn balancing_waits_while_many_runs_are_merged_and_not_for_their_number_alone() {
+    let mut model = Model::new(3, 40);
+    (3..6).for_each(|nth| model.add_node(nth));
+    let shape = ledger::runs::Shape { pages: 1, shard_bits: 0, row_bits: 0 };
+    let inputs = Vec::from_iter(model.state.files.all().keys().copied().take(40));
+    for &id in &inputs {
+        let run = ledger::runs::Run { cover: Vec::new(), shape, shards: vec![id], checksum: Default::default() };
+        model.state.locator.by_id.insert(id, run.into());
+    }
+    let shape = ledger::runs::Shape { pages: 40, ..shape };
+    model.apply(Command::Locator(ledger::runs::RunChange::Merge { inputs, shape }));
+    assert_eq!(model.run(90), 0);
+    model.state.locator.merges.clear();
+    assert!(model.run(45) > 0);
+}
+
+#[test]
 fn repair_spares_a_disk_that_is_nearly_full() {
     let mut model = Model::new(12, 40);
     let held = model.files_on(7);
