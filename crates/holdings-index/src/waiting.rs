@@ -14,7 +14,7 @@ use locator::Spans;
 use std::sync::LazyLock;
 use store::Remote;
 
-/// With so many members that lack a block, they are a crowd.
+/// So many members are a crowd if they lack one block, or if one import made them.
 const MANY_MEMBERS: usize = 64;
 
 /// Blocks that have no run yet count as so many runs.
@@ -59,11 +59,17 @@ impl Asked {
         self.rows * (read.count() + RUNS_TO_COME * usize::from(has_holes))
     }
 
+    /// The last of an import's members to get their sums are its busiest, so they stay in its crowd.
     fn is_in_crowd(&self, view: &State, block: Height) -> bool {
+        let members = &view.sums.members;
+        let since = view.sums.number_of(self.key).map(|number| members[&number].since);
+        if members.values().filter(|it| Some(it.since) == since).count() >= MANY_MEMBERS {
+            return true;
+        }
         let regions = view.sums.files.values().map(|file| &file.region);
         let regions = regions.filter(|it| it.family == self.family && it.reaches(Span::single(block)));
         let stored = regions.flat_map(|it| view.sums.pieces(it)).filter(|(_, span)| span.contains(block));
-        view.sums.members.len() >= stored.count() + MANY_MEMBERS
+        members.len() >= stored.count() + MANY_MEMBERS
     }
 
     /// It falls as runs and sums come.

@@ -4,7 +4,7 @@
 //! only then shares out the work among its cores.
 
 use super::job::{JobError, Outcome, checked_file, least_room};
-use super::legs::{LEG_BYTES, Legs, Load, events_in};
+use super::legs::{LEG_BYTES, Legs, Load, READS_AT_ONCE, events_in};
 use super::{Sums, divide, postings};
 use crate::HoldingsError;
 use crate::definition::Definition;
@@ -25,8 +25,10 @@ const MOST_ROWS: u64 = 1 << 23;
 const BYTES_PER_ROW: usize = 1024;
 const GIANT_TIMES: usize = 4;
 
-/// So many wallets are read first, to see how large a job is.
+/// So many wallets are read first, to see how large a job is. That sample grows so many times over until it has half a file's
+/// bytes, since two busy wallets can make a smaller one far too large.
 const SAMPLED_WALLETS: usize = 256;
+const SAMPLE_GROWTH: usize = 8;
 
 /// So that all cores have work, files are made down to this fraction of what they may hold.
 const FINEST: usize = 4;
@@ -85,25 +87,25 @@ impl Sums {
         let (wallets, mut load) = blocking(move || Load::new(&all, span)).await;
         let (room, mut turn) = (self.room_for_legs(owners), None);
         while load.done() < wallets.len() {
-            let is_sample = load.done() == 0;
-            let (end, step) = match is_sample {
-                true => (wallets.len().min(SAMPLED_WALLETS), SAMPLED_WALLETS),
-                false => (wallets.len(), self.config.file_bytes / 2 * wallets.len() / load.foreseen().max(1)),
-            };
-            let mut parts = legs.read((&self.accounts, view), (&wallets, load.done()..end, step), most_legs);
+            let (done, half) = (load.done(), self.config.file_bytes / 2);
+            let is_sample = load.read() < half;
+            let end = wallets.len().min(if is_sample { SAMPLED_WALLETS.max(done * SAMPLE_GROWTH) } else { usize::MAX });
+            let step = (half * done / load.read().max(1)).min((end - done).div_ceil(READS_AT_ONCE));
+            let mut parts = legs.read((&self.accounts, view), (&wallets, done..end, step), most_legs);
             while let Some(part) = parts.try_next().await? {
                 // What ends early stands for the whole span.
                 let is_whole = part.span == span;
                 let times = if is_whole { 1 } else { (events / events_in(view, part.span, u64::MAX).max(1)).max(2) };
                 load.add(&part, times);
+                let foreseen = if load.read() < half { 0 } else { load.foreseen() };
                 // Once it is under way, to divide it would waste what it has read.
-                let is_too_large = load.foreseen() > if is_sample { room / 2 * 3 } else { room * 3 };
+                let is_too_large = foreseen > if load.read() < room / 2 { room / 2 * 3 } else { room * 3 };
                 if (is_too_large || !is_whole) && (span.len() > 1 || owners.len() > 1) {
                     let count = (load.foreseen().div_ceil(room) as u64).max(times);
                     return Ok(Read::TooLarge(count, load.legs(&wallets), load));
                 }
                 legs.add(&wallets, part);
-                if turn.is_none() && load.foreseen() > self.config.file_bytes / 2 * 3 {
+                if turn.is_none() && foreseen > self.config.file_bytes / 2 * 3 {
                     turn = self.large_jobs.try_acquire().ok();
                     if turn.is_none() {
                         // Reads that were left standing could hold up the jobs whose turn it is.

@@ -20,7 +20,7 @@ use store::{Store, blocking};
 pub const LEG_BYTES: usize = 16;
 
 const WALLETS_PER_READ: RangeInclusive<usize> = 256..=16_384;
-const READS_AT_ONCE: usize = 4;
+pub const READS_AT_ONCE: usize = 4;
 
 /// Wallets are read in the order of so many bits of their shards. So few shards serve each read, and each is a fair sample.
 const SHARD_BITS: u8 = 16;
@@ -243,6 +243,11 @@ impl Load {
     /// How many wallets have been read.
     pub fn done(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// Their bytes, with every copy.
+    pub fn read(&self) -> usize {
+        self.total
     }
 
     /// The bytes of all the wallets, going by those that have been read but the busiest.

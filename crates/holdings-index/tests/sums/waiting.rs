@@ -67,6 +67,18 @@ async fn in_a_crowd_a_question_waits_for_its_job_unless_its_sum_is_short() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_last_fund_of_a_large_import_still_waits() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    import(&trial, 64);
+    trial.until_idle().await;
+    let (_held, key) = (trial.store.gate.write().await, trial.fund("large").key);
+    let remove = Vec::from_iter(trial.view().sums.number_of(key));
+    trial.ledger.apply(Command::Sums(SumsChange::Members { remove, add: Vec::new() })).unwrap();
+    let view = until_under_way(&trial).await;
+    assert!(ask(&trial, &gatherer(&trial, HOUR, SEEKS), &view, "large").now_or_never().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn outside_a_crowd_only_a_long_sum_waits() {
     let trial = Trial::new(20, undivided(), 20).await;
     let _held = trial.store.gate.write().await;
