@@ -9,8 +9,8 @@ use ledger::sums::{Number, Piece, Region};
 use ledger::{FileId, State};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A job seeks each wallet in each run. So it waits for merges while its blocks are in more runs than this, which merges never
-/// leave, unless it has few seeks all the same.
+/// A job seeks each wallet in each run. So it waits for the merges that are due while its blocks are in more runs than this,
+/// unless it has few seeks all the same.
 pub const FEW_RUNS: usize = 32;
 const FEW_SEEKS: u64 = 1 << 18;
 
@@ -119,7 +119,7 @@ impl<'a> Plan<'a> {
             span
         } else if is_short(Span::new(indexed_end, span.end)) {
             let runs = FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize);
-            if self.in_first_runs(indexed, runs) == indexed { indexed } else { none }
+            if self.in_first_runs(indexed, runs) == indexed || accounts::backlog(view) == 0 { indexed } else { none }
         } else {
             none
         }
