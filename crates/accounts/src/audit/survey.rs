@@ -102,8 +102,7 @@ impl Auditor {
 
     /// All that a run lists, in order.
     pub(super) async fn stored_facts(&self, view: &State, run: &Run) -> Result<Arc<[Fact]>, ReadError> {
-        self.facts_in(&run.shards, |shard| async move { self.files.facts(file(view, shard)?, &view.contracts).await })
-            .await
+        self.facts_in(&run.shards, |shard| async move { self.files.facts(file(view, shard)?).await }).await
     }
 
     /// The same of a table.

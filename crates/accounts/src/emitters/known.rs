@@ -332,7 +332,7 @@ impl Parts {
         }
         let read = async |shard: FileId| {
             let file = view.files.get(shard).ok_or_else(|| unavailable("a shard is not listed"))?;
-            known.add(self.files.facts(file, &view.contracts).await?).await;
+            known.add(self.files.facts(file).await?).await;
             known.files_read.lock().insert(shard);
             Ok::<_, ReadError>(())
         };

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use corvid::{Address, B256, Height};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledger::File;
 use ledger::runs::Shape;
-use ledger::{Contracts, File};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -111,7 +111,7 @@ impl Files {
     }
 
     /// A shard's part of the run's facts.
-    pub async fn facts(&self, file: &File, _: &Contracts) -> Result<Vec<Fact>, ReadError> {
+    pub async fn facts(&self, file: &File) -> Result<Vec<Fact>, ReadError> {
         self.open(file).await?.facts().await
     }
 

@@ -87,7 +87,7 @@ fn a_wrong_bit_in_saved_sums_or_marks_is_found() {
     for range in [&plain.sums, &plain.marks, &items.sums].into_iter().cycle().take(45) {
         let (mut bytes, at) = (shard.to_vec(), range.start + dice.below(range.end - range.start));
         bytes[shard::BUSY_HEAD + at as usize] ^= 1 << dice.below(8);
-        let facts = block_on(run.files.facts(&run.listed[0], &chain.contracts)).unwrap();
+        let facts = block_on(run.files.facts(&run.listed[0])).unwrap();
         let [wrong, right] = [&bytes.into(), shard].map(|it| check::read_back(it, &facts, &chain.contracts));
         assert!(wrong != right, "byte {at} of {range:?}");
     }

@@ -114,7 +114,7 @@ impl Run {
                 stored.push((*account, *leg));
             };
             each_stored_leg(shard, &chain.contracts, take).unwrap();
-            facts.extend(block_on(self.files.facts(file, &chain.contracts)).unwrap());
+            facts.extend(block_on(self.files.facts(file)).unwrap());
         }
         stored.sort_unstable();
         assert!(stored == legs, "{:?}", stored.iter().zip(&legs).find(|(stored, leg)| stored != leg));
@@ -278,7 +278,7 @@ proptest! {
             for (_, slice) in damaged.slices(&chain.accounts, &want).unwrap_or_default() {
                 let _ = slice.visit(&want, &chain.contracts, &mut Ignore);
             }
-            let _ = block_on(damaged.files.facts(&damaged.listed[0], &chain.contracts));
+            let _ = block_on(damaged.files.facts(&damaged.listed[0]));
             if let Ok(part) = block_on(damaged.files.part(&damaged.listed[0], run.shape, 0)) {
                 let _ = merge(vec![part], run.shape, 0, &chain.contracts);
             }
