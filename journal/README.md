@@ -87,6 +87,7 @@ found it, its cause, the fix and the wrong guesses.
 - [index-by-account](index-by-account.md): the whole design of the index by account, and its first figures. It replaces most of the holdings index below
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
+- [account-backfill](account-backfill.md): what that index costs a backfill, first runs that stay with their writers, and the zero address
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [fund-sums](fund-sums.md): large funds' sums from the index by account, and why sealing no longer writes them
 - [answers-from-accounts](answers-from-accounts.md): a fund's postings from its wallets' legs, work that questions share, and pages that cost by their rows
