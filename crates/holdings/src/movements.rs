@@ -15,7 +15,9 @@ use crate::parts::Asked;
 use crate::pick::{Clues, Picking};
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
-use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements, Warnings};
+use crate::{
+    Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements, Subject, Warnings,
+};
 use admission::{Account, Halt, Meter};
 use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
@@ -304,7 +306,11 @@ impl Holdings {
             Ok((self.rows(&asked, outline, &running, wanted).await?, end))
         };
         let warnings = async {
-            if extent == Extent::PartOfAll { Ok(Warnings::default()) } else { asked.warnings_of_page(cursor).await }
+            match (subject, cursor.only) {
+                _ if extent == Extent::PartOfAll || !cursor.is_first() => Ok(Warnings::default()),
+                (&Subject::Wallet(wallet), None) => direct::warnings((&asked, &tokens), wallet).boxed().await,
+                _ => asked.warnings_of_page(cursor).boxed().await,
+            }
         };
         let ((mut rows, end), mut warnings) = futures::try_join!(rows, warnings)?;
         let labels = tokens.labels(rows.iter().map(Movement::asset));

@@ -4,10 +4,9 @@ use crate::HoldingsError;
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use corvid::echo::{ItemMove, echoes};
-use corvid::{Address, B256, Height, Position, U256, token::Form};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream};
+use corvid::{Address, B256, Height, Millis, Position, U256, token::Form};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
-use jiff::Timestamp;
 use ledger::{File, FileId, Revision, Segment, State};
 use segment::{Placed, Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
@@ -58,7 +57,7 @@ impl Clues {
 type Item = (FileId, Height, Clues);
 
 /// A [`WholeTransfer`], as it is sent, and its block's time.
-type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>, u32), Timestamp);
+type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>, u32), Millis);
 
 #[derive(Serialize, Deserialize)]
 pub struct Pick {
@@ -116,7 +115,8 @@ impl Picking<'_> {
             };
         parts.sort_unstable_by_key(|part| part.first().map(|row| row.0));
         let rows = parts.iter().flatten();
-        let times = rows.clone().map(|&(position, .., time)| (position.block, time)).dedup().collect();
+        let times =
+            rows.clone().map(|&(position, .., time)| (position.block, time)).dedup().map(times::dated).try_collect()?;
         let transfers = rows.copied().map(transfer).collect_vec();
         // No leg is of an echo, so only amounts can lead to one.
         Ok((if let Clues::Amounts(_) = clues { without_echoes(&transfers, tokens) } else { transfers }, times))
@@ -125,15 +125,14 @@ impl Picking<'_> {
     async fn read(&self, (events, block, clues): Item) -> Found<Row> {
         let _read = READS.acquire().await;
         let reader = Reader::new(self.store, self.view, listed(self.view, block, events)?);
-        let times = times::within(reader, clues.blocks(0).dedup().collect());
+        let blocks = clues.blocks(0).dedup().collect_vec();
         let transfers = async {
             match clues {
                 Clues::Amounts(all) => reader.transfers_of(all.into_iter().collect()).await,
                 Clues::Placed(all) => reader.transfers_at(&all).await,
             }
         };
-        let (transfers, times) = futures::try_join!(transfers.err_into(), times)?;
-        let times = Times::from_iter(times);
+        let (transfers, times) = futures::try_join!(transfers, reader.times_of(&blocks))?;
         let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item, batch_index }| {
             (
                 position,
@@ -141,7 +140,7 @@ impl Picking<'_> {
                 [token, sender, recipient],
                 form as u8,
                 (amount, item, batch_index),
-                times[&position.block],
+                times[blocks.partition_point(|&block| block < position.block)],
             )
         };
         Ok(transfers.into_iter().map(row).collect())

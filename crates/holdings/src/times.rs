@@ -50,11 +50,12 @@ pub async fn first_blocks(
 }
 
 /// The blocks must rise.
-pub async fn within(segment: Reader<'_>, blocks: Vec<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
+async fn within(segment: Reader<'_>, blocks: Vec<Height>) -> Result<Vec<(Height, Timestamp)>, HoldingsError> {
     let times = segment.times_of(&blocks).await?;
-    let dated = |(block, time): (Height, Millis)| {
-        let time = time.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-        Ok((block, time.ok_or_else(|| HoldingsError::Invalid(format!("block {block} is dated after the year 9999")))?))
-    };
     blocks.into_iter().zip(times).map(dated).collect()
+}
+
+pub fn dated((block, time): (Height, Millis)) -> Result<(Height, Timestamp), HoldingsError> {
+    let time = time.try_into().ok().and_then(|millis| Timestamp::from_millisecond(millis).ok());
+    Ok((block, time.ok_or_else(|| HoldingsError::Invalid(format!("block {block} is dated after the year 9999")))?))
 }

@@ -229,6 +229,29 @@ impl Tokens {
         rule.leaves_unexplained(form) || (rule.may_guess(form) && self.use_erc_1155(&[*token])[0])
     }
 
+    /// How many are unexplained of some events that name a wallet. They are counted by contract and form, in any order.
+    pub(crate) fn count_unexplained(&self, counts: &[(Address, Form, i64)]) -> i64 {
+        let (mut sum, mut contracts, mut doubts) = (0, Vec::new(), Vec::new());
+        for &(contract, form, count) in counts {
+            let rule = self.rule(&contract);
+            let needed = match (rule.leaves_unexplained(form), rule.may_guess(form)) {
+                (true, _) if form != Form::Other || self.list.get(&contract, self.version).is_some() => {
+                    sum += count;
+                    continue;
+                }
+                (true, _) => Sign::Token,
+                (false, true) => Sign::Irregular(Form::MultiToken),
+                (false, false) => continue,
+            };
+            contracts.push(contract);
+            doubts.push((needed, count));
+        }
+        self.emitted.each(&contracts, |nth, sign, _| {
+            sum += if sign == doubts[nth].0 { std::mem::take(&mut doubts[nth].1) } else { 0 };
+        });
+        sum
+    }
+
     /// Which of some contracts have emitted a well-formed ERC-1155 transfer.
     pub fn use_erc_1155(&self, contracts: &[Address]) -> Vec<bool> {
         let mut use_it = vec![false; contracts.len()];

@@ -74,8 +74,11 @@ fn wallet(nth: u64) -> Key {
 /// Page `n` has wallet `n` modulo their number, among keys that are on no other page.
 fn keys(span: Span, count: u64, wallets: u64) -> Vec<PageKeys> {
     let key = |page, nth| wallet(if nth == 0 { page % wallets } else { wallets + page * count + nth }).fingerprint();
-    let page =
-        |page| PageKeys { span: Span::single(page), fingerprints: (0..count).map(|nth| key(page, nth)).collect() };
+    let page = |page| PageKeys {
+        span: Span::single(page),
+        fingerprints: (0..count).map(|nth| key(page, nth)).collect(),
+        parties: Vec::new(),
+    };
     span.heights().map(page).collect()
 }
 

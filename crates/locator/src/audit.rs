@@ -7,7 +7,7 @@ use crate::{Error, Locator};
 use corvid::Span;
 use ledger::State;
 use ledger::locator::Run;
-use segment::PageKeys;
+use segment::{Key, PageKeys};
 use std::hash::{BuildHasher, RandomState};
 
 /// The entries of a run that one segment's audit reads, in a random stretch of the keys. A smaller run is read whole.
@@ -77,7 +77,9 @@ fn sample(pages: &[PageKeys], run_entries: u64) -> Vec<(Entry, Span)> {
     let share = (ENTRIES_READ as f64 / run_entries as f64).max(LEAST_KEYS as f64 / keys as f64);
     let (start, width) = (RandomState::new().hash_one(()), (share * u64::MAX as f64) as u64);
     let all = pages.iter().flat_map(|page| page.fingerprints.iter().map(|&it| (key_of(it), page.span)));
-    let mut sample: Vec<_> = all.filter(|(key, _)| key.wrapping_sub(start) <= width).collect();
+    // A run of 0.6.0 has other keys in its place, which only a full audit can tell.
+    let optional = key_of(Key::Transfers.fingerprint());
+    let mut sample: Vec<_> = all.filter(|&(key, _)| key.wrapping_sub(start) <= width && key != optional).collect();
     sample.sort_unstable();
     sample
 }

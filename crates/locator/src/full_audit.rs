@@ -1,7 +1,8 @@
 //! Checks every key of a stored segment against the runs, however large those are.
 //!
 //! A node reads each run once, and adds up a hash of the entries of each page. A page whose keys have the same sum lacks
-//! none. The keys of any other page are looked up one by one, since a run may name more than it need.
+//! none. The keys of any other page are looked up one by one, since a run may name more than it need. A page may have its
+//! transfers' parties in place of [`Key::Transfers`], as in 0.6.0.
 
 use crate::format::{self, Entry, Layout, key_of, page_of};
 use crate::read::{Shard, by_shard};
@@ -10,7 +11,7 @@ use chain::VerifiedBlock;
 use corvid::Span;
 use ledger::{Segment, State};
 use ledger::{locator::Run, runs::RunId};
-use segment::{Decoder, PageKeys, Reader};
+use segment::{Decoder, Key, PageKeys, Reader};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{Mutex, OnceCell};
@@ -43,22 +44,31 @@ impl Locator {
                 if !run.cover_in(span).iter().all(|&it| paged.within(it).eq([overlap(it, span)])) {
                     return Ok(false);
                 }
-                let mut doubted = Vec::new();
+                let (mut doubted, mut parties, mark) = (Vec::new(), BTreeMap::new(), Key::Transfers.fingerprint());
                 for (page, number, sum) in pages {
                     let due = match keys.iter().find(|it| it.span == page) {
-                        Some(same) => same.fingerprints.clone(),
+                        Some(same) => same.clone(),
                         None => {
                             let read = || Reader::new(&*self.files.store, view, segment).blocks();
                             let (blocks, _) = blocks.get_or_try_init(read).await.map_err(unavailable)?;
                             let own = blocks.iter().filter(|it| page.contains(it.header.height)).cloned().collect();
-                            self.upkeep.compute(move || keys_of(own)).await?
+                            self.upkeep.compute(move || keys_of(page, own)).await?
                         }
                     };
-                    if due.iter().fold(0u64, |sum, &key| sum.wrapping_add(format::hash_key(key))) != sum {
-                        doubted.extend(due.into_iter().map(|key| key_of(key) | u64::from(number)));
+                    let (own, of_parties) = (sum_of(&due.fingerprints), sum_of(&due.parties));
+                    let is_of_0_6 = due.fingerprints.contains(&mark)
+                        && own.wrapping_add(of_parties) == sum.wrapping_add(sum_of(&[mark]));
+                    if own != sum && !is_of_0_6 {
+                        let entries = |keys: Vec<u64>| keys.into_iter().map(|key| key_of(key) | u64::from(number));
+                        doubted.extend(entries(due.fingerprints));
+                        parties.insert(key_of(mark) | u64::from(number), Vec::from_iter(entries(due.parties)));
                     }
                 }
-                self.has_all(view, run, doubted).await
+                let lacking = self.lacking(view, run, doubted).await?;
+                let Some(parties) = lacking.iter().map(|it| parties.remove(it)).collect::<Option<Vec<_>>>() else {
+                    return Ok(false);
+                };
+                Ok(self.lacking(view, run, parties.concat()).await?.is_empty())
             };
             match is_whole.await {
                 Ok(true) => {}
@@ -119,25 +129,26 @@ impl Locator {
         Ok(spans)
     }
 
-    async fn has_all(&self, view: &State, run: &Run, mut entries: Vec<Entry>) -> Result<bool, Error> {
+    /// Those of `entries` that the run does not have, each once.
+    async fn lacking(&self, view: &State, run: &Run, mut entries: Vec<Entry>) -> Result<Vec<Entry>, Error> {
         let sorting = self.upkeep.compute(move || {
             entries.sort_unstable();
+            entries.dedup();
             entries
         });
+        let mut lacking = Vec::new();
         for (shard, entries) in by_shard(run, &sorting.await) {
             let mut keys: Vec<Entry> = entries.iter().map(|&entry| key_of(entry)).collect();
             keys.dedup();
             let mut found = self.files.probe(Shard::of(view, run, shard)?, &keys, usize::MAX).await?;
             let entries = entries.to_vec();
-            let are_found = self.upkeep.compute(move || {
+            let comparing = self.upkeep.compute(move || {
                 found.sort_unstable();
-                entries.iter().all(|entry| found.binary_search(entry).is_ok())
+                Vec::from_iter(entries.into_iter().filter(|entry| found.binary_search(entry).is_err()))
             });
-            if !are_found.await {
-                return Ok(false);
-            }
+            lacking.extend(comparing.await);
         }
-        Ok(true)
+        Ok(lacking)
     }
 }
 
@@ -147,9 +158,14 @@ pub(crate) fn is_lost(view: &State, run: &Run) -> bool {
 }
 
 /// Compaction cuts pages anew, and a stored page does not say which of its blocks have a key.
-fn keys_of(blocks: Vec<VerifiedBlock>) -> Result<Vec<u64>, Error> {
+fn keys_of(span: Span, blocks: Vec<VerifiedBlock>) -> Result<PageKeys, Error> {
     let sealed = segment::seal::<Decoder>(&blocks, &[], &[]).map_err(unavailable)?;
-    Ok(sealed.keys.into_iter().flat_map(|page| page.fingerprints).collect())
+    let parties = sealed.transfers.accounts.into_iter().map(|it| Key::Address(it).fingerprint()).collect();
+    Ok(PageKeys { span, fingerprints: sealed.keys.into_iter().flat_map(|page| page.fingerprints).collect(), parties })
+}
+
+fn sum_of(keys: &[u64]) -> u64 {
+    keys.iter().fold(0, |sum, &key| sum.wrapping_add(format::hash_key(key)))
 }
 
 fn unavailable(error: impl ToString) -> Error {

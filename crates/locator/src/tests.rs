@@ -24,6 +24,7 @@ fn pages(first: u64, count: u64, keys: u64) -> Vec<PageKeys> {
         _ => (page * keys + nth).wrapping_mul(0xd6e8_feb8_6659_fd93),
     };
     let page = |page| PageKeys {
+        parties: Vec::new(),
         span: Span::new(3 * page, 3 * page + 3),
         fingerprints: (0..keys).map(|nth| key(page, nth)).collect(),
     };
@@ -103,7 +104,7 @@ fn a_run_that_does_not_read_back_as_its_keys_is_refused() {
     // The format cannot hold a page of so many blocks.
     let span = Span::new(0, 1 << 24);
     assert_eq!(
-        build(vec![Batch::new(span, &[PageKeys { span, fingerprints: vec![1] }])], 0).err(),
+        build(vec![Batch::new(span, &[PageKeys { span, fingerprints: vec![1], parties: Vec::new() }])], 0).err(),
         Some(Error::ReadBack)
     );
     let mut lacking = batch(&pages(0, 3, 100));

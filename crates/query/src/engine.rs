@@ -77,6 +77,8 @@ pub struct Config {
     pub holdings: Option<Arc<dyn HoldingsSource>>,
     /// Without it a filter on addresses or hashes reads every page.
     pub locator: Option<Arc<locator::Locator>>,
+    /// Without it one on senders or recipients does.
+    pub accounts: Option<Arc<accounts::Reader>>,
     /// Without it, the list of gaps has only what the ledger holds.
     pub examine: Option<crate::Examine>,
     /// Without it there is no table `breaks`.
@@ -105,6 +107,7 @@ impl Config {
             batch_rows: BATCH_ROWS,
             holdings: None,
             locator: None,
+            accounts: None,
             examine: None,
             breaks: None,
         }

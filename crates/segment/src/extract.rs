@@ -16,6 +16,8 @@ pub struct Extract {
     pub keys: Vec<PageKeys>,
     /// Of the open page, first those of its addresses.
     fingerprints: Vec<u64>,
+    /// Its [`PageKeys::parties`], if those are wanted.
+    parties: Option<Vec<u64>>,
     traits: HashMap<Shape, Traits>,
     room: Unpacked,
 }
@@ -54,15 +56,27 @@ impl Extract {
     /// Makes room for `events` typical events.
     pub fn new(events: usize) -> Self {
         let (keys, fingerprints, traits, room) = Default::default();
-        Self { transfers: Transfers::with_room(events), keys, fingerprints, traits, room }
+        Self { transfers: Transfers::with_room(events), keys, fingerprints, parties: None, traits, room }
+    }
+
+    /// For an audit.
+    pub fn with_parties(self) -> Self {
+        Self { parties: Some(Vec::new()), ..self }
     }
 
     /// Opens a page that was read whole, and lists the memory that [`Extract::page`] will write to.
     pub fn open(&mut self, page: &Page, prefetches: &mut Prefetches) {
         let (addresses, contracts) = (&page.addresses.entries, &page.contracts);
-        self.fingerprints =
-            Vec::with_capacity((addresses.len() + contracts.entries.len() + page.tx_hashes.len()) * 9 / 8);
-        self.fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
+        let mut is_key = vec![false; addresses.len()];
+        page.addresses.ids[2 * page.cut.transfers as usize..].iter().for_each(|&entry| is_key[entry as usize] = true);
+        let keys = lanes::places(is_key.iter().copied());
+        let fingerprint = |entry: u32| Key::Address((&addresses[entry as usize]).into()).fingerprint();
+        self.fingerprints = Vec::with_capacity((keys.len() + contracts.entries.len() + page.tx_hashes.len()) * 9 / 8);
+        self.fingerprints.extend(keys.iter().copied().map(fingerprint));
+        self.fingerprints.extend((page.cut.transfers > 0).then(|| Key::Transfers.fingerprint()));
+        if let Some(parties) = &mut self.parties {
+            parties.extend(lanes::places(is_key.iter().map(|&it| !it)).into_iter().map(fingerprint));
+        }
         prefetches.add(self.fingerprints.spare_capacity_mut().iter().step_by(8));
     }
 
@@ -90,7 +104,8 @@ impl Extract {
         strays.sort_unstable();
         strays.dedup();
         fingerprints.extend(strays);
-        self.keys.push(PageKeys { span: page.cut.span, fingerprints });
+        let parties = self.parties.as_mut().map(std::mem::take).unwrap_or_default();
+        self.keys.push(PageKeys { span: page.cut.span, fingerprints, parties });
         Ok(())
     }
 

@@ -2,19 +2,21 @@
 
 use crate::decode::types::{Scalar, Type, WORD, Word, address};
 use crate::events::is_address;
-use crate::table::Source;
-use crate::{AnyOf, Table};
+use crate::table::{Rows, Source};
+use crate::{AnyOf, Decoder, Table};
 use corvid::{Address, B256, Span, body::MAX_TOPICS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     /// A word that is stored as an address, or any address that an event names or moves a balance of, unless the event
-    /// is harmless. So the pages of a wallet have all that its holdings depend on.
+    /// is harmless. The sender and the recipient of an ERC-20 transfer count only on a page without [`Key::Transfers`].
     Address(Address),
     /// An event's emitter.
     Contract(Address),
     /// The hash of a transaction that has events.
     Transaction(B256),
+    /// The page has ERC-20 transfers, and leaves their parties to the index by account. None that 0.6.0 indexed does.
+    Transfers,
 }
 
 /// The keys of one page's events.
@@ -23,6 +25,8 @@ pub struct PageKeys {
     pub span: Span,
     /// In no order. A few may be repeated.
     pub fingerprints: Vec<u64>,
+    /// Those that 0.6.0 had in place of [`Key::Transfers`]. Sealing leaves them out, since only an audit needs them.
+    pub parties: Vec<u64>,
 }
 
 impl Key {
@@ -42,6 +46,7 @@ impl Key {
             Self::Address(it) => (1, lanes(it)),
             Self::Contract(it) => (2, lanes(it)),
             Self::Transaction(it) => (3, std::array::from_fn(|lane| u64::from_le_bytes(it.0.as_chunks().0[lane]))),
+            Self::Transfers => (4, [0; 4]),
         };
         // The constants are the first digits of pi.
         let first = fold(a ^ 0x243f_6a88_85a3_08d3, b ^ 0x1319_8a2e_0370_7344);
@@ -57,7 +62,8 @@ fn fold(a: u64, b: u64) -> u64 {
 }
 
 impl AnyOf {
-    /// Keys of which every page with a passing row of `table` has one, or `None` if there are no such keys.
+    /// Keys of which every page with a passing row of `table` has one, but for the rows that pass as [`AnyOf::parties`] say.
+    /// `None` if there are no such keys.
     pub fn keys(&self, table: &Table) -> Option<Vec<Key>> {
         let mut keys = Vec::new();
         for &column in &self.columns {
@@ -69,6 +75,14 @@ impl AnyOf {
         keys.sort_unstable();
         keys.dedup();
         Some(keys)
+    }
+
+    /// Whether an ERC-20 transfer may be a row of `table` that passes by its sender, and by its recipient.
+    pub fn parties(&self, table: &Table, decoder: &Decoder) -> [bool; 2] {
+        let has_transfers =
+            table.is_of_transfers() || table.rows == Rows::Events || decoder.contested_tokens().next().is_some();
+        let sources = || self.columns.iter().filter_map(|&nth| table.columns.get(nth)).map(|column| &column.source);
+        [1, 2].map(|side| has_transfers && sources().any(|it| matches!(it, &Source::Topic(nth, _) if nth == side)))
     }
 }
 

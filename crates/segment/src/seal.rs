@@ -283,7 +283,7 @@ pub(crate) fn audit(
             .and_then(|file| outcomes::check_cuts(&file, events).map(|()| Some(file))),
     };
     let files = outcomes.iter().map(|(_, bytes)| open(bytes)).collect::<Result<Vec<_>, _>>()?;
-    let mut audit = Audit::new(outcomes.len(), Extract::new(scope.events as usize));
+    let mut audit = Audit::new(outcomes.len(), Extract::new(scope.events as usize).with_parties());
     for (nth, chunks) in events.pages().enumerate() {
         let (page, mut stored) = (Page::read(&chunks, Needs::ALL, contracts)?, Vec::new());
         for ((decoder, _), file) in outcomes.iter().zip(&files) {

@@ -120,7 +120,12 @@ impl Table {
     /// The column of amounts, in the table of ERC-20 transfers.
     pub fn amounts(&self) -> Option<usize> {
         let is_data = |column: &Column| matches!(column.source, Source::Field { .. });
-        self.columns.iter().position(is_data).filter(|_| self.rows == Rows::Decoded(0))
+        self.columns.iter().position(is_data).filter(|_| self.is_of_transfers())
+    }
+
+    /// Whether it is the table of ERC-20 transfers.
+    pub fn is_of_transfers(&self) -> bool {
+        self.rows == Rows::Decoded(0)
     }
 
     pub(crate) fn new(name: String, rows: Rows, fields: Vec<Field>) -> Self {

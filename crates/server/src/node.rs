@@ -224,8 +224,10 @@ fn start(
         peers.clone(),
         routes,
     );
-    let audited =
-        ingest::Audited { accounts: accounts::Auditor::new(accounts, store.clone()), sums: holdings.sums().clone() };
+    let audited = ingest::Audited {
+        accounts: accounts::Auditor::new(accounts.clone(), store.clone()),
+        sums: holdings.sums().clone(),
+    };
     let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone(), audited)?;
     ingest.serve_audits(routes);
 
@@ -240,7 +242,7 @@ fn start(
         tokio::spawn(supervisor::restarting("workpapers", move || workpapers.clone().follow(archive.clone())));
     }
     engine_config.breaks = Some(crate::sql_breaks::source(workpapers.clone()));
-    engine_config.locator = Some(locator);
+    (engine_config.locator, engine_config.accounts) = (Some(locator), Some(accounts));
     engine_config.examine = Some(Arc::new(move |blocks, hash| {
         let ingest = ingest.clone();
         Box::pin(async move { ingest.examine(blocks, hash).await })

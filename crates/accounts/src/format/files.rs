@@ -36,6 +36,10 @@ const TAIL_BYTES: u64 = LEAF_BYTES as u64;
 const PIECE_FACTS: u64 = 1024;
 const KEPT_PIECES: usize = 3;
 
+/// A run takes about so much for two pages of events. If an account has more transfers than one for each such part, a scan
+/// costs less than finding their blocks.
+const BYTES_PER_TRANSFER: u64 = 160 << 10;
+
 /// Reads shards from any copy, and remembers their directories.
 pub struct Files {
     store: Arc<dyn Store>,
@@ -292,6 +296,15 @@ impl Shard<'_> {
         };
         let lanes = lanes.into_iter().zip(marks).map(|(lane, marks)| Ok((lane, lane.read_marks(&marks)?)));
         let lanes = lanes.collect::<Result<Vec<_>, Malformed>>()?;
+        let for_all = |slice: Slice| Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect());
+        if let Detail::Blocks { .. } = want.detail
+            && let Some(span) = select::crowded(
+                &lanes,
+                self.footer.page_bytes.saturating_mul(1 << self.footer.place.bits) / BYTES_PER_TRANSFER,
+            )
+        {
+            return for_all(Slice::of_blocks(vec![span]));
+        }
         let end = match want.detail {
             Detail::Legs { at_least } => horizon.lowered_to(select::end_of_legs(&lanes, want, at_least)).await,
             _ => Height::MAX,
@@ -303,9 +316,13 @@ impl Shard<'_> {
         let ranges = Vec::from_iter(pieces.iter().map(|(_, range)| in_file(range)));
         let bytes = gather(&ranges, |range| self.read(range)).await?;
         let slice = Slice::new(&Vec::from_iter(pieces.iter().zip(&bytes).map(|(it, bytes)| (it.0, &bytes[..]))), end);
-        let slice = if has_all_tokens { slice } else { slice.of_some_tokens() };
+        let slice = match want.detail {
+            Detail::Blocks { sides } => Slice::of_blocks(slice.blocks(sides)?),
+            _ if has_all_tokens => slice,
+            _ => slice.of_some_tokens(),
+        };
         tokio::task::coop::consume_budget().await;
-        Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect())
+        for_all(slice)
     }
 }
 

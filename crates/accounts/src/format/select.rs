@@ -31,7 +31,11 @@ pub fn is_wanted(lane: &Lane, want: &Want) -> bool {
     let has_some = |only: &Vec<_>| {
         only.get(only.partition_point(|it| finest_of(it) < first)).is_some_and(|it| finest_of(it) <= last)
     };
-    let is_needless = if lane.stream == 0 { want.only_names } else { want.detail == Detail::NetOfPlain };
+    let is_needless = if lane.stream == 0 {
+        want.only_names
+    } else {
+        matches!(want.detail, Detail::NetOfPlain | Detail::Blocks { .. })
+    };
     first <= last && !is_needless && want.only.as_ref().is_none_or(has_some)
 }
 
@@ -41,7 +45,7 @@ pub fn of_lanes(lanes: &[(&Lane, Vec<Mark>)], want: &Want, end: Height) -> Vec<(
     for (lane, marks) in lanes {
         let (is_plain, has_items) = (lane.stream == 0, want.tokens.has_items && lane.stream != 0);
         let levels: &[usize] = match want.detail {
-            Detail::Legs { .. } => &[],
+            Detail::Legs { .. } | Detail::Blocks { .. } => &[],
             Detail::NetAndNames if !is_plain => &[],
             Detail::Totals if has_items => &[],
             _ if has_items => &[TOKENS, ITEMS],
@@ -50,6 +54,13 @@ pub fn of_lanes(lanes: &[(&Lane, Vec<Mark>)], want: &Want, end: Height) -> Vec<(
         pieces.extend(of_lane(marks, span, levels).into_iter().filter(|(_, range)| !range.is_empty()));
     }
     pieces
+}
+
+/// From the lanes' first block to their last, if they have more entries than `most`.
+pub fn crowded(lanes: &[(&Lane, Vec<Mark>)], most: u64) -> Option<Span> {
+    let ends = || lanes.iter().filter_map(|(_, marks)| marks.first().zip(marks.last()));
+    let span = Span::new(ends().map(|it| it.0.block).min()?, ends().map(|it| it.1.block).max()? + 1);
+    (ends().map(|it| it.1.entries).sum::<u64>() > most).then_some(span)
 }
 
 /// The first and last mark of the stretches that have only blocks of `span`. The first may come after the last.

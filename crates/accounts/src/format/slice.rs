@@ -3,10 +3,11 @@
 use super::entry::{self, BLOCK_BITS, BareList, Buffer, Draft, Entry, Token, WINDOW};
 use super::kind::{Kind, NAMED, TOKEN};
 use super::{Malformed, sums, take, take_array, take_number};
-use crate::{Leg, Total, Visitor, Want};
+use crate::{Leg, Role, Total, Visitor, Want};
 use bytes::Bytes;
-use corvid::{Address, Height, U256, varint};
+use corvid::{Address, Height, Span, U256, varint};
 use ledger::Contracts;
+use locator::Spans;
 use serde::{Deserialize, Serialize};
 
 /// The stored bytes of one account in one run that a [`Want`] needs. They are sent between nodes as they are.
@@ -25,6 +26,8 @@ pub enum Piece {
     List(Height),
     Added,
     Subtracted,
+    /// In place of a list: the blocks to each span from the one before, and its length.
+    Blocks,
 }
 
 impl Slice {
@@ -35,6 +38,7 @@ impl Slice {
                 Piece::List(block) => (0, block),
                 Piece::Added => (1, 0),
                 Piece::Subtracted => (2, 0),
+                Piece::Blocks => (3, 0),
             };
             out.push(number);
             [block, bytes.len() as u64].into_iter().for_each(|it| varint::put(it, &mut out));
@@ -81,6 +85,43 @@ impl Slice {
             (end, has_all_tokens) = (end.min(slice.end), has_all_tokens && slice.has_all_tokens);
         }
         Self { pieces: pieces.into(), end, has_all_tokens }
+    }
+
+    /// It cannot be visited, and gives only its [`Slice::blocks`].
+    pub(super) fn of_blocks(spans: Vec<Span>) -> Self {
+        let (mut bytes, mut end) = (Vec::new(), 0);
+        for span in Spans::union(spans).0 {
+            [span.start - end, span.len()].into_iter().for_each(|it| varint::put(it, &mut bytes));
+            end = span.end;
+        }
+        Self::new(&[(Piece::Blocks, &bytes)], Height::MAX)
+    }
+
+    /// Of one that was read for [`Detail::Blocks`](crate::Detail::Blocks) with these `sides`, or from the events. They are in no order.
+    pub fn blocks(&self, [sent, received]: [bool; 2]) -> Result<Vec<Span>, Malformed> {
+        let (bytes, mut spans) = (&mut &self.pieces[..], Vec::new());
+        while !bytes.is_empty() {
+            let ([number], block, len) = (take_array(bytes)?, take_number(bytes)?, take_number(bytes)?);
+            let (piece, mut spare, mut end) = (&mut take(bytes, len as usize)?, [0; 2 * WINDOW], 0);
+            match number {
+                0 => {
+                    let mut list = BareList::new(piece, block, &mut spare);
+                    while let Some((entry, fields)) = list.next()? {
+                        let role = fields.kind().role();
+                        let is_wanted = (sent && role != Role::Received) || (received && role != Role::Sent);
+                        spans.extend((is_wanted && fields.kind().stream() == 0).then(|| Span::single(entry.block())));
+                    }
+                }
+                3 => {
+                    while !piece.is_empty() {
+                        let start = end + take_number(piece)?;
+                        end = spans.push_mut(Span::new(start, start + take_number(piece)?)).end;
+                    }
+                }
+                _ => return Err(Malformed),
+            }
+        }
+        Ok(spans)
     }
 
     pub fn bytes(&self) -> usize {

@@ -4,6 +4,7 @@
 //! `remembered`. If that would be long, a question has `patience` with the runs that are being built.
 
 mod legs;
+mod locate;
 pub mod patience;
 pub(crate) mod recent;
 pub(crate) mod remembered;
@@ -48,6 +49,8 @@ pub enum Detail {
     Totals,
     /// Every leg, of whole blocks. A busy account's may end before the span does, once there are at least so many.
     Legs { at_least: u64 },
+    /// Just [the blocks](Slice::blocks) in which it is the sender, or the recipient, of an ERC-20 transfer. There may be others.
+    Blocks { sides: [bool; 2] },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use ledger::{IndexGeneration, View};
 use locator::Spans;
 use parking_lot::Mutex;
+use segment::Decoder;
 use std::future::ready;
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, convert::Infallible, sync::Arc};
@@ -185,13 +186,12 @@ impl Parts {
         let key = (family, view.index_generation, digest.finalize());
         let memo = self.memos.get(key);
         let (recalled, rest) = memo.recall(&holes);
-        let located = match rest.0.first().zip(rest.0.last()) {
-            Some((first, last)) => {
-                let keys = accounts.addresses.iter().copied().map(segment::Key::Address).collect_vec();
-                rest.intersect(&Spans(self.locator.locate(view, &keys, Span::new(first.start, last.end)).await.spans))
-            }
-            None => Spans::default(),
+        // Only a contested token's transfers can be undecoded.
+        let other = match (family, Decoder::of(&view.decoders, scan::decoder_of(view, family))) {
+            (Family::Undecoded(_), Ok(decoder)) => decoder.contested_tokens().map(segment::Key::Contract).collect(),
+            _ => vec![segment::Key::Transfers],
         };
+        let located = self.locate_in_holes(view, &accounts.addresses, other, &rest).await;
         let targets = scan::targets(view, &located.0);
         let most = if class == Class::Background { Length::Medium } else { Length::Long };
         let length = self.scanner.length::<Legs>(view, &targets).min(most);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use store::{Cache, RemoteTask, Store};
 
 /// The events in a page, roughly. Scans are weighed in pages.
-const PAGE_EVENTS: u64 = 4096;
+pub const PAGE_EVENTS: u64 = 4096;
 
 /// A target of no more pages was probably located, and is no stretch of a scan.
 const FEW_PAGES: u64 = 8;

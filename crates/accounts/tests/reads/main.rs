@@ -3,8 +3,8 @@
 mod world;
 
 use accounts::emitters::SeenEmitters;
-use accounts::{Detail, Family, ReadConfig, ReadError, Want};
-use corvid::Span;
+use accounts::{Detail, Family, ReadConfig, ReadError, Role, Want};
+use corvid::{Span, token::Form};
 use ledger::{Command, DecoderVersion};
 use std::time::Duration;
 use world::{World, all_legs, legs_of, windows};
@@ -107,6 +107,37 @@ async fn a_busy_account_ends_the_span_for_all_sources() {
     }
     legs.sort_unstable();
     assert!(legs == world.expected(&view, family, accounts, windows(0, 16)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_block_with_a_transfer_is_located_whatever_covers_it() {
+    let mut world = World::with_events(150_000, 16, ReadConfig::default()).await;
+    world.index(&[windows(0, 2), windows(3, 11)], 1, None).await;
+    let lost = world.index(&[windows(11, 13)], 0, None).await;
+    world.index(&[windows(13, 16)], 2, None).await;
+    world.follow(Span::new(1024, 1040), 0).await;
+    world.store.files.lose(lost);
+    let (view, span) = (world.view(), Span::new(5, 1038));
+    let all = world.accounts(&view, Family::Balances).await;
+    let legs = world.expected(&view, Family::Balances, &all, span).await;
+    let lists = [0..1, 1..2, 40..41, 2000..2001, 2000..2010, 1000..1400];
+    for (some, sides) in itertools::iproduct!(lists, [[true, false], [false, true], [true, true]]) {
+        let is_wanted = |&&(nth, leg): &&(u32, accounts::Leg)| {
+            let by_side = [Role::Received, Role::Sent].map(|other| leg.role != other);
+            some.contains(&(nth as usize))
+                && leg.form == Form::Transfer
+                && (0..2).any(|side| sides[side] && by_side[side])
+        };
+        for reader in world.readers() {
+            let found = reader.locate(&view, &all[some.clone()], sides, span).await;
+            let missed =
+                legs.iter().filter(is_wanted).find(|it| found.within(Span::single(it.1.position.block)).count() == 0);
+            assert_eq!(missed, None, "{some:?} {sides:?}");
+            assert!(found.within(span).eq(found.0.iter().copied()));
+            let named: u64 = found.within(windows(3, 11)).map(|it| it.len()).sum();
+            assert!(some != (2000..2001) || named < 128, "{named} blocks");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

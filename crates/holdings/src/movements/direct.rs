@@ -1,15 +1,15 @@
-//! The transfers and opening balances of a few wallets, straight from their legs.
+//! The transfers, opening balances and warnings of a few wallets, straight from their legs.
 //!
 //! Unlike a posting, a leg has its event's position, so its row takes fewer reads.
 
 use super::{Clue, Moved, OUTLINED_BYTES, charge};
 use crate::parts::Asked;
 use crate::tokens::Tokens;
-use crate::{Amount, HoldingsError};
+use crate::{Amount, HoldingsError, Warnings};
 use accounts::{Detail, Family, Found, Leg, Role, TokenRange, Total, Visitor, Want};
 use admission::Meter;
 use corvid::{Address, Asset, Height, Span, TokenId, U256, token::Form};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, end_of};
@@ -17,12 +17,18 @@ use holdings_index::gather::Order;
 use holdings_index::posting::{Kind, Posting};
 use itertools::Itertools;
 use segment::{Known, Placed};
+use std::cell::{Cell, RefCell};
 
 /// A fund with more has stored sums, which cost less than its wallets' legs.
 const MOST_STAKES: usize = 16;
 
 /// A byte of stored legs is about as much work as so many of a section.
 const GROWTH: usize = 2;
+
+const FEW_TOKENS: usize = 512;
+
+/// The counts whose contracts are looked up together.
+const COUNTS_AT_ONCE: usize = 4096;
 
 pub(super) fn suits(definition: &Definition) -> bool {
     definition.stakes.len() <= MOST_STAKES
@@ -34,8 +40,8 @@ fn wallets(definition: &Definition, span: Span) -> Vec<Address> {
     stakes.map(|stake| stake.wallet).dedup().collect()
 }
 
-async fn read(asked: &Asked, wallets: &[Address], want: Want) -> Result<(Found, usize), HoldingsError> {
-    let found = asked.service.gatherer.accounts.read(&asked.as_of.view, Family::Balances, wallets, want).await?;
+async fn read(asked: &Asked, family: Family, wallets: &[Address], want: Want) -> Result<(Found, usize), HoldingsError> {
+    let found = asked.service.gatherer.accounts.read(&asked.as_of.view, family, wallets, want).await?;
     let bytes = found.slices.iter().map(|(_, slice)| slice.bytes() * GROWTH).sum();
     Ok((found, bytes))
 }
@@ -62,6 +68,14 @@ fn visit(found: &Found, leg: impl FnMut(usize, &Leg), total: impl FnMut(&Total))
     Ok(())
 }
 
+/// Gives a single leg as a total too.
+fn visit_totals(found: &Found, take: impl Fn(&Total)) -> Result<(), HoldingsError> {
+    let leg = |_, &Leg { token, item, form, role, amount, .. }: &Leg| {
+        take(&Total { token, item, form, role, amount: amount.into(), count: 1 });
+    };
+    visit(found, leg, &take)
+}
+
 /// The balance that a leg enters, if any.
 #[inline(always)]
 fn asset_of(tokens: &Tokens, token: Address, item: Option<U256>, form: Form, role: Role) -> Option<Asset> {
@@ -80,7 +94,7 @@ pub(super) async fn first_transfers(
     let (span, detail) = (order.span, Detail::Legs { at_least: legs });
     let (wallets, definition, tokens) = (wallets(&asked.definition, span), asked.definition.clone(), tokens.clone());
     let want = Want { span, detail, tokens: order.shard, only: order.focus.only, only_names: false };
-    let (mut found, bytes) = read(asked, &wallets, want).await?;
+    let (mut found, bytes) = read(asked, Family::Balances, &wallets, want).await?;
     let list = move || {
         let wanted = |nth: usize, &Leg { position, token, item, form, role, .. }: &Leg| {
             let asset = asset_of(&tokens, token, item, form, role)?;
@@ -140,8 +154,8 @@ pub(super) async fn balances(
         let (span, range, tokens) = (Span::new(0, end), TokenRange { has_items, ..TokenRange::ALL }, tokens.clone());
         async move {
             let want = Want { span, detail, tokens: range, only, only_names: false };
-            let (found, bytes) = read(asked, wallets, want).await?;
-            compute(bytes, TokenRange::ALL, move || add_up(&found, &tokens, assets)).await
+            let (found, bytes) = read(asked, Family::Balances, wallets, want).await?;
+            compute(bytes, TokenRange::ALL, move || add_up(found, &tokens, assets)).await
         }
         .boxed()
     };
@@ -149,10 +163,15 @@ pub(super) async fn balances(
     Ok(futures::future::try_join_all(reads).await?.concat())
 }
 
-fn add_up(found: &Found, tokens: &Tokens, assets: Vec<Asset>) -> Result<Vec<(Asset, Amount)>, HoldingsError> {
-    let balances = HashMap::from_iter(assets.into_iter().map(|asset| (asset, std::cell::Cell::new(Amount::ZERO))));
+fn add_up(mut found: Found, tokens: &Tokens, assets: Vec<Asset>) -> Result<Vec<(Asset, Amount)>, HoldingsError> {
+    // Its search of many tokens would take longer than this one.
+    found.want.only.take_if(|only| only.len() > FEW_TOKENS);
+    let tail = |token: &Address| u64::from_le_bytes(*token.last_chunk().expect("8 of 20 bytes"));
+    let tails = HashSet::from_iter(assets.iter().map(|it| tail(&it.token)));
+    let balances = HashMap::from_iter(assets.into_iter().map(|asset| (asset, Cell::new(Amount::ZERO))));
     let add = |&Total { token, item, form, role, amount, count }: &Total| {
-        let Some(balance) = asset_of(tokens, token, item, form, role).and_then(|it| balances.get(&it)) else { return };
+        let asset = tails.contains(&tail(&token)).then(|| asset_of(tokens, token, item, form, role));
+        let Some(balance) = asset.flatten().and_then(|it| balances.get(&it)) else { return };
         let kind = match role {
             Role::Received => Kind::In,
             Role::Sent => Kind::Out,
@@ -166,9 +185,35 @@ fn add_up(found: &Found, tokens: &Tokens, assets: Vec<Asset>) -> Result<Vec<(Ass
         };
         balance.set(balance.get() + change);
     };
-    let add_leg = |_, &Leg { token, item, form, role, amount, .. }: &Leg| {
-        add(&Total { token, item, form, role, amount: amount.into(), count: 1 });
-    };
-    visit(found, add_leg, add)?;
+    visit_totals(&found, add)?;
     Ok(balances.into_iter().map(|(asset, balance)| (asset, balance.get())).collect())
+}
+
+/// The events through the bound that name one wallet. A busy one's are of so many contracts that postings would take long.
+pub(super) async fn warnings((asked, tokens): (&Asked, &Tokens), wallet: Address) -> Result<Warnings, HoldingsError> {
+    let (span, range) = (Span::new(0, asked.as_of.block + 1), TokenRange::WITHOUT_ITEMS);
+    let count = |family, sum: fn(&Tokens, &[(Address, Form, i64)]) -> i64| async move {
+        let (want, tokens) =
+            (Want { span, detail: Detail::Net, tokens: range, only: None, only_names: true }, tokens.clone());
+        let (found, bytes) = read(asked, family, &[wallet], want).await?;
+        let add_up = move || {
+            let (total, counts) = (Cell::new(0), RefCell::new(Vec::new()));
+            let add = |it: &Total| {
+                let mut counts = counts.borrow_mut();
+                counts.extend((it.role == Role::Named).then_some((it.token, it.form, it.count)));
+                if counts.len() == COUNTS_AT_ONCE {
+                    total.set(total.get() + sum(&tokens, &counts));
+                    counts.clear();
+                }
+            };
+            visit_totals(&found, add).map(|()| (total.get() + sum(&tokens, &counts.borrow())).unsigned_abs())
+        };
+        compute(bytes, TokenRange::ALL, add_up).await
+    };
+    let mut warnings = Warnings::default();
+    (warnings.unexplained.wallet_events, warnings.undecoded.wallet_events) = futures::try_join!(
+        count(Family::Balances, Tokens::count_unexplained).boxed(),
+        count(Family::Undecoded(asked.as_of.decoder), |_, counts| counts.iter().map(|it| it.2).sum()).boxed(),
+    )?;
+    Ok(warnings)
 }

@@ -275,11 +275,12 @@ impl Trial {
         assert!(one.lines.iter().eq(whole.lines.iter().filter(|line| asset.includes(&line.asset()))));
     }
 
-    /// Each page comes from another node.
+    /// Every third page comes from another node, which has kept no balances for it.
     async fn pages(&self, as_of: &AsOf, first: Cursor, limit: usize, naive: &Naive<'_>) -> Vec<Row> {
         let skipped = self.skipped(as_of);
         let times: Vec<_> = self.world.blocks_of(as_of).iter().map(|block| block.header.time).collect();
-        let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
+        let mut nodes = self.world.nodes.iter().flat_map(|node| [node; 3]).cycle();
+        let (mut rows, mut next) = (Vec::new(), Some(first));
         let (mut warnings, mut marks) = (holdings::Warnings::default(), Vec::new());
         let (mut negative, mut keys) = (Vec::new(), BTreeSet::new());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {

@@ -1,12 +1,12 @@
 //! The locator, held against a scan of the simulated chain.
 
 use crate::rig::{HISTORY, Rig, node};
-use corvid::{Height, Span};
+use corvid::{Height, Span, token::Form};
 use ingest::Parts;
 use ledger::runs::{RunChange, Shape};
 use ledger::{Command, Ledger, LocalLedger, State, View};
 use locator::{Config, Locator, Spans};
-use segment::Key;
+use segment::{Key, Transfers};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,12 +32,16 @@ fn run(rig: &Rig, config: Config) -> Arc<Locator> {
     locator
 }
 
-/// The blocks of each transaction, emitter and party to a transfer.
+/// The blocks of each transaction, emitter and party to a transfer that is not ERC-20's.
 fn scan(rig: &Rig, span: Span) -> BTreeMap<Key, BTreeSet<Height>> {
     let mut found = BTreeMap::<_, BTreeSet<_>>::new();
     for block in rig.sim.blocks(span) {
         for event in block.events().map(Result::unwrap) {
-            let parties = event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]);
+            let parties = event
+                .movement()
+                .into_iter()
+                .filter(|it| it.form != Form::Transfer)
+                .flat_map(|it| [it.sender, it.recipient]);
             let own = [Key::Transaction(event.tx_hash.into()), Key::Contract(event.contract.into())];
             for key in parties.map(|party| Key::Address(party.into())).chain(own) {
                 found.entry(key).or_default().insert(block.header.height);
@@ -186,7 +190,7 @@ async fn the_keys_of_blocks_that_were_sealed_and_not_committed_cover_nothing() {
     let span = rig.certifies(1024).await.log.segments[&0].span();
     let (mut summary, locator) = (sealed(&rig, span).summary, start(eager(), rig.ledger.clone(), rig.store.clone()));
     summary.last_hash = [1; 32].into();
-    locator.offer(&summary, &[segment::PageKeys { span, fingerprints: vec![1] }]);
+    locator.offer(&summary, &[segment::PageKeys { span, fingerprints: vec![1], parties: Vec::new() }]);
     let view = rig.until("indexed history", |view| covers(view, 1024)).await;
     misses_nothing(&rig, &locator, &view, 3).await;
 }
@@ -236,6 +240,46 @@ async fn the_audit_finds_one_missing_entry_among_millions() {
         keys.extend((1..8u64 << 20).map(|nth| nth.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
     })
     .await;
+}
+
+/// As 0.6.0 made them.
+fn with_parties(sealed: &mut segment::Sealed) {
+    let Transfers { rows, accounts, .. } = &sealed.transfers;
+    for page in &mut sealed.keys {
+        page.fingerprints.retain(|&it| it != Key::Transfers.fingerprint());
+        let parties =
+            rows.iter().filter(|it| page.span.contains(it.position.block)).flat_map(|it| [it.sender, it.recipient]);
+        page.fingerprints.extend(parties.map(|it| Key::Address(accounts[it as usize]).fingerprint()));
+    }
+}
+
+#[tokio::test]
+async fn the_audit_finds_a_page_that_neither_has_all_its_transfers_parties_nor_says_so() {
+    check_finds(eager(), |_, wrong| {
+        let others = wrong.keys[0].fingerprints.clone();
+        with_parties(wrong);
+        let lacking = *wrong.keys[0].fingerprints.iter().find(|it| !others.contains(it)).unwrap();
+        wrong.keys[0].fingerprints.retain(|&it| it != lacking);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_page_may_have_its_transfers_parties_and_then_those_lead_to_it() {
+    let rig = history().await;
+    rig.start();
+    let segment = rig.certifies(1024).await.log.segments[&0].clone();
+    let (mut old, locator) = (sealed(&rig, segment.span()), start(eager(), rig.ledger.clone(), rig.store.clone()));
+    with_parties(&mut old);
+    locator.offer(&old.summary, &old.keys);
+    let view = rig.until("indexed history", |view| covers(view, 1024) && locator::backlog(view) == 0).await;
+    let keys = segment::Reader::new(&*rig.store, &view, &segment).keys().await.unwrap();
+    assert_eq!(locator.audit_sample(&view, keys.clone()).await, Ok(()));
+    assert_eq!(locator.audit_fully(&view, &segment, keys).await, Ok(()));
+    for (party, spans) in [(old.transfers.accounts[0], 1), ([7; 20].into(), 0)] {
+        let found = locator.locate(&view, &[Key::Address(party), Key::Transfers], segment.span()).await;
+        assert_eq!(found.spans.len(), spans);
+    }
 }
 
 /// Compaction leaves such a run. The key still leads to the stored page, but not to all of its blocks there.

@@ -2,7 +2,7 @@
 
 use super::morsels::{Morsels, stored};
 use super::scan::{Reading, ScanExec, Source, sql_schema, with_leg};
-use super::selection;
+use super::{located, selection};
 use crate::bound::blocks_through;
 use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
@@ -71,19 +71,6 @@ impl ChainTable {
         blocks_through(&self.snapshot.view, &*self.snapshot.store, end, last_milli).await
     }
 
-    /// The blocks of `spans` that may have a row which passes all of `filters`.
-    async fn located(&self, mut spans: Spans, filters: &[AnyOf]) -> Spans {
-        let Some(locator) = &self.snapshot.locator else { return spans };
-        let mut lists: Vec<_> = filters.iter().filter_map(|filter| filter.keys(&self.table)).collect();
-        lists.sort_by_key(Vec::len);
-        for keys in lists {
-            let Some((first, last)) = spans.0.first().zip(spans.0.last()) else { break };
-            let located = locator.locate(&self.snapshot.view, &keys, Span::new(first.start, last.end)).await;
-            spans = spans.intersect(&Spans(located.spans));
-        }
-        spans
-    }
-
     fn morsels(&self, spans: Spans) -> Result<Morsels, QueryError> {
         if let [span] = spans.0[..]
             && let Some(morsels) = Morsels::unlisted(&self.snapshot.view, span)
@@ -134,7 +121,7 @@ impl TableProvider for ChainTable {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let any_of = filters.iter().filter_map(|filter| selection::values(filter, &self.table));
         let any_of: Vec<AnyOf> = any_of.map(|passing| passing.values).collect();
-        let spans = self.located(self.spans(filters).await?, &any_of).await;
+        let spans = located::blocks(&self.snapshot, &self.table, self.spans(filters).await?, &any_of).await?;
         let mut columns =
             projection.map(<[usize]>::to_vec).unwrap_or_else(|| (0..self.schema.fields().len()).collect());
         columns.pop_if(|_| self.legs > 1);

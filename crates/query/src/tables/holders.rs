@@ -61,7 +61,7 @@ impl RemoteError for SearchError {
 pub(crate) struct Holders {
     remote: Remote,
     /// The node's own runtime, which has the sockets.
-    home: Handle,
+    pub(super) home: Handle,
 }
 
 impl Holders {

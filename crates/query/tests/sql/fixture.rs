@@ -143,6 +143,10 @@ impl Cluster {
     }
 
     pub async fn empty(issued: Option<u64>, configure: impl Fn(&mut Config)) -> Self {
+        Self::start(issued, configure, false).await
+    }
+
+    async fn start(issued: Option<u64>, configure: impl Fn(&mut Config), has_accounts: bool) -> Self {
         let (dir, credentials) = (tempfile::tempdir().unwrap(), net::testing::credentials());
         let (mut first, mut nodes) = (None::<(Arc<LocalLedger>, Arc<MemoryStore>)>, Vec::new());
         let mut ledgers = BTreeMap::new();
@@ -165,7 +169,20 @@ impl Cluster {
             configure(&mut config);
             let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
             let idle = locator::Config::default();
-            config.locator = Some(Locator::start(idle, ledger.clone(), disk.clone(), peers.clone(), &mut routes));
+            let locator = Locator::start(idle, ledger.clone(), disk.clone(), peers.clone(), &mut routes);
+            // It reads by itself, which other tests would count.
+            let mut start = || {
+                accounts::Reader::start(
+                    Default::default(),
+                    ledger.clone(),
+                    disk.clone(),
+                    locator.clone(),
+                    peers.clone(),
+                    &mut routes,
+                )
+            };
+            config.accounts = has_accounts.then(&mut start);
+            config.locator = Some(locator);
             let engine = Engine::start(config, ledger, disk.clone(), peers, &mut routes).unwrap();
             nodes.push(Node { engine, disk, server: routes.serve(listener, &credentials).unwrap() });
         }
@@ -208,8 +225,26 @@ impl Cluster {
         self
     }
 
-    /// Has the locator cover the settled blocks.
-    pub async fn located(self) -> Self {
+    /// One whose settled blocks the locator covers, and the index by account too.
+    pub async fn located(configure: impl Fn(&mut Config)) -> Self {
+        let cluster = Self::with_locator(configure).await;
+        let config = accounts::UpkeepConfig { patience: std::time::Duration::ZERO, ..accounts::upkeep_config(1) };
+        for ledger in cluster.ledgers.values().skip(1) {
+            accounts::Upkeep::start(config.clone(), ledger.clone(), cluster.store.clone());
+        }
+        let mut view = cluster.ledger.view();
+        while accounts::backlog(&view) > 0 {
+            view = cluster.ledger.view_after(view.revision).await;
+        }
+        cluster
+    }
+
+    /// The same before the index by account has any run.
+    pub async fn with_locator(configure: impl Fn(&mut Config)) -> Self {
+        Self::start(None, configure, true).await.filled().await.locate().await
+    }
+
+    async fn locate(self) -> Self {
         let config = locator::Config { builds: true, patience: std::time::Duration::ZERO, ..Default::default() };
         let peers = net::Peers::new(&net::testing::credentials()).unwrap();
         for node in self.ledger.view().nodes.iter().filter(|node| node.info.roles.store) {

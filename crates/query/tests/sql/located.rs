@@ -1,6 +1,6 @@
 //! Filters and joins on addresses and hashes give what a scan gives, from the located pages alone.
 
-use crate::fixture::{ALICE, BOB, Cluster, EDGE, blocks, provisional};
+use crate::fixture::{ALICE, BOB, Cluster, EDGE, all_wide, blocks, provisional};
 use corvid::{Address, B256};
 use query::Ask;
 use std::sync::atomic::Ordering::SeqCst;
@@ -32,6 +32,16 @@ fn queries() -> Vec<(String, bool)> {
             true,
         ));
         queries.push((format!("select count(*), sum(amount) from transfers where token = '{contract}'"), false));
+        let mut transfers =
+            block.events().map(Result::unwrap).filter_map(|it| it.movement().map(|it| [*it.sender, *it.recipient]));
+        if let Some([sender, recipient]) = transfers.next().map(|parties| parties.map(Address::from)) {
+            let rows = "select block, tx_index, event_index, amount from transfers where";
+            queries.push((format!("{rows} sender = '{sender}' order by 1, 2, 3"), false));
+            queries.push((
+                format!("{rows} recipient in ('{sender}', '{recipient}') or token = '{EDGE}' order by 1, 2, 3"),
+                false,
+            ));
+        }
         for (nth, topic) in event.topics.iter().enumerate() {
             queries.push((format!("select count(*) from events where topic{nth} = '{}'", B256::from(topic)), false));
         }
@@ -48,7 +58,7 @@ async fn segments_read(cluster: &Cluster, sql: &str) -> usize {
 #[tokio::test]
 async fn a_filter_reads_only_the_located_pages_and_gives_what_a_scan_gives() {
     let scanning = Cluster::new().await;
-    for cluster in [Cluster::new().await.located().await, Cluster::wide().await.located().await] {
+    for cluster in [Cluster::located(|_| ()).await, Cluster::located(all_wide).await] {
         for (sql, is_narrow) in queries() {
             for ask in [Ask::default(), provisional()] {
                 let (found, expected) = (cluster.ask(&sql, ask).await, scanning.ask(&sql, ask).await);
@@ -60,17 +70,25 @@ async fn a_filter_reads_only_the_located_pages_and_gives_what_a_scan_gives() {
 }
 
 #[tokio::test]
+async fn blocks_that_only_the_locator_covers_lose_no_transfer() {
+    let (scanning, cluster) = (Cluster::new().await, Cluster::with_locator(|_| ()).await);
+    for (sql, _) in queries().into_iter().filter(|(sql, _)| sql.contains("sender") || sql.contains("topic1")) {
+        assert_eq!(cluster.rows(&sql).await, scanning.rows(&sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn a_join_with_a_funds_wallets_reads_only_their_pages() {
     let sql = "select count(*) from transfers t join funds f on t.sender = f.wallet where f.fund = 'alpha'";
     let cluster = Cluster::wide().await;
     let expected = (cluster.rows(sql).await, segments_read(&cluster, sql).await);
-    let cluster = cluster.located().await;
+    let cluster = Cluster::located(all_wide).await;
     assert_eq!((cluster.rows(sql).await, segments_read(&cluster, sql).await, expected.1), (expected.0, 2, 16));
 }
 
 #[tokio::test]
 async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
-    let cluster = Cluster::new().await.located().await;
+    let cluster = Cluster::located(|_| ()).await;
     let holders = &cluster.nodes[1..];
     let sql = |wallet| format!("select count(*) from transfers where sender = '{wallet}' or recipient = '{wallet}'");
     let expected = cluster.rows(&sql(ALICE)).await;
@@ -81,10 +99,10 @@ async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
 
 #[tokio::test]
 async fn a_located_page_is_searched_by_its_holder_or_else_fetched() {
-    let mut cluster = Cluster::new().await.located().await;
+    let mut cluster = Cluster::located(|_| ()).await;
     let sql = format!("select *, block_time from transfers where sender = '{ALICE}' order by block desc limit 9");
     let expected = Cluster::new().await.rows(&sql).await;
-    // Planning it leaves the locator's answer in a cache. From then on the node that is asked can read nothing.
+    // Planning it leaves the index's small run in a cache. From then on the node that is asked can read nothing.
     segments_read(&cluster, &sql).await;
     let stalled = cluster.nodes[0].disk.stall.write().await;
     assert_eq!(cluster.rows(&sql).await, expected);

@@ -2,7 +2,7 @@
 
 use crate::chain::{self, Log, SIMULATED, TRANSFER, blocks, decoder, log, word};
 use crate::stored::{Stored, columns, whole};
-use corvid::{Address, B256, VerifiedBlock};
+use corvid::{Address, B256, VerifiedBlock, token::Form};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use segment::{AnyOf, Decoder, Key, Sealed, Sealer, Transfers, seal, verify};
@@ -13,6 +13,7 @@ use std::sync::Arc;
 fn check(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Sealed {
     let sealed = seal(blocks, &[], std::slice::from_ref(decoder)).unwrap();
     assert!(sealed.keys.iter().flat_map(|page| page.span.heights()).eq(sealed.summary.span().heights()));
+    assert!(sealed.keys.iter().all(|page| page.parties.is_empty()));
     let pages: Vec<BTreeSet<_>> = sealed.keys.iter().map(|page| page.fingerprints.iter().copied().collect()).collect();
     let scan = whole(decoder, "events");
     for (at, event) in chain::events(blocks) {
@@ -24,6 +25,10 @@ fn check(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Sealed {
         for (nth, topic) in event.topics.iter().enumerate() {
             let filter = AnyOf { columns: columns(&scan, &[&format!("topic{nth}")]), values: vec![topic.into()] };
             keys.extend(filter.keys(&scan.table).into_iter().flat_map(|keys| [keys[0]]));
+        }
+        if let Some(moved) = event.movement().filter(|it| it.form == Form::Transfer) {
+            keys.retain(|key| ![moved.sender, moved.recipient].iter().any(|&party| *key == Key::Address(party.into())));
+            keys.push(Key::Transfers);
         }
         let page = &pages[sealed.keys.partition_point(|page| page.span.end <= at.block)];
         assert_eq!(keys.iter().find(|key| !page.contains(&key.fingerprint())), None, "{event:?}");
@@ -61,11 +66,34 @@ fn names_that_are_in_no_dictionary_are_keys() {
 async fn stored_segments_give_the_keys_that_sealing_did() {
     let sealed = check(&SIMULATED.blocks, &SIMULATED.decoder);
     let stored = Stored::new(&sealed).await;
-    assert!(sealed.keys.len() > 3 && stored.reader().keys().await.unwrap() == sealed.keys);
+    let mut keys = stored.reader().keys().await.unwrap();
     assert!(
-        verify(&stored.segment, &sealed.records, &sealed.events, &[], &stored.view.contracts).unwrap().keys
-            == sealed.keys
+        verify(&stored.segment, &sealed.records, &sealed.events, &[], &stored.view.contracts).unwrap().keys == keys
     );
+    for row in &sealed.transfers.rows {
+        let page = keys.iter().find(|page| page.span.contains(row.position.block)).unwrap();
+        let parties =
+            [row.sender, row.recipient].map(|it| Key::Address(sealed.transfers.accounts[it as usize]).fingerprint());
+        assert!(parties.iter().all(|it| page.parties.contains(it) || page.fingerprints.contains(it)));
+    }
+    assert!(keys.iter_mut().all(|page| !std::mem::take(&mut page.parties).is_empty()));
+    assert!(sealed.keys.len() > 3 && keys == sealed.keys);
+}
+
+#[test]
+fn a_filter_says_which_parties_of_transfers_it_may_pass() {
+    let decoder = decoder(&[]).unwrap();
+    for (table, names, expected) in [
+        ("transfers", &["sender"][..], [true, false]),
+        ("transfers", &["token", "recipient"], [false, true]),
+        ("events", &["topic1", "topic2"], [true, true]),
+        ("events", &["topic3", "contract"], [false, false]),
+        ("nft_transfers", &["sender"], [false, false]),
+    ] {
+        let scan = whole(&decoder, table);
+        let filter = AnyOf { columns: columns(&scan, names), values: Vec::new() };
+        assert_eq!(filter.parties(&scan.table, &decoder), expected, "{table} {names:?}");
+    }
 }
 
 #[test]

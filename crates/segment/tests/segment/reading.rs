@@ -3,9 +3,9 @@
 use crate::chain::{self, SIMULATED, TRANSFER, decoder, event_rows, rows};
 use crate::stored::{Stored, columns, whole};
 use alloy_primitives::{hex, keccak256};
-use corvid::{Address, B256, Span, U256, VerifiedBlock};
+use corvid::{Address, B256, Position, Span, U256, VerifiedBlock, token::Form};
 use futures::TryStreamExt;
-use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, WholeTransfer, seal};
+use segment::{AnyOf, Kind, Known, Placed, ReadError, Scan, Sealed, Transfers, WholeTransfer, seal};
 use std::collections::BTreeSet;
 
 async fn simulated() -> (Sealed, Stored) {
@@ -203,8 +203,7 @@ async fn check_picks(blocks: &[VerifiedBlock], stored: &Stored, steps: &[usize])
         let mut all =
             Vec::from_iter(event.movement().map(|it| one(it.form, [it.sender, it.recipient], it.value, None)));
         if let Some(it) = event.multi_transfer() {
-            let item =
-                |(&id, amount)| one(corvid::token::Form::MultiToken, [it.sender, it.recipient], amount, Some(id));
+            let item = |(&id, amount)| one(Form::MultiToken, [it.sender, it.recipient], amount, Some(id));
             let items = it.ids.iter().zip(it.amounts).map(item);
             all.extend(items.zip(0..).map(|(item, batch_index)| WholeTransfer { batch_index, ..item }));
         }
@@ -217,7 +216,29 @@ async fn check_picks(blocks: &[VerifiedBlock], stored: &Stored, steps: &[usize])
         let wanted: BTreeSet<_> = all.iter().step_by(step).map(key).collect();
         let expected = Vec::from_iter(all.iter().copied().filter(|it| wanted.contains(&key(it))));
         assert!(expected.len() > 1 && stored.reader().transfers_of(wanted).await.unwrap() == expected, "{step}");
+
+        let positions: BTreeSet<_> = all.iter().step_by(step).map(|it| it.position).collect();
+        for is_plain in [false, true] {
+            let is_wanted =
+                |it: &WholeTransfer| positions.contains(&it.position) && (!is_plain || it.form == Form::Transfer);
+            let expected = Vec::from_iter(all.iter().copied().filter(is_wanted));
+            let mut events = Vec::from_iter(expected.iter().enumerate().map(placed));
+            events.dedup_by_key(|it| it.position);
+            assert!(stored.reader().transfers_at(&events).await.unwrap() == expected, "{step} {is_plain}");
+        }
     }
+    let right = *all.iter().find(|it| it.form == Form::Transfer).unwrap();
+    let beyond = Position { event_index: u32::MAX, ..right.position };
+    for wrong in [WholeTransfer { sender: !right.sender, ..right }, WholeTransfer { position: beyond, ..right }] {
+        assert!(matches!(stored.reader().transfers_at(&[placed((0, &wrong))]).await, Err(ReadError::Invalid(_))));
+    }
+}
+
+/// Its sender, its recipient or both are known, by turns.
+fn placed((nth, it): (usize, &WholeTransfer)) -> Placed {
+    let parties = [(nth % 3 != 1).then_some(it.sender), (nth % 3 != 0).then_some(it.recipient)];
+    let known = (it.form == Form::Transfer).then_some(Known { token: it.token, amount: it.amount, parties });
+    Placed { position: it.position, known }
 }
 
 #[tokio::test]

@@ -41,6 +41,7 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
     let ((blocks, checkpoints), decoder, contracts) = (content(), decoder(&[]).unwrap(), &Default::default());
     let new = seal(&blocks, &checkpoints, std::slice::from_ref(&decoder)).unwrap();
     let expected = Stored::new(&new).await;
+    let keys = expected.reader().keys().await.unwrap();
     for [records, events, outcomes] in [files!("format-1"), files!("format-2")] {
         let old = Sealed { records, events, ..new.clone() };
         let unsealed = unseal(&old.summary, &old.records, &old.events, contracts).unwrap();
@@ -49,7 +50,7 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
             let stored = Stored::with(&old, contracts, Some(&outcomes)).await;
             let outcomes = [(decoder.clone(), Some(outcomes))];
             let found = verify(&stored.segment, &old.records, &old.events, &outcomes, contracts).unwrap();
-            assert!((&found.transfers, &found.keys) == (&new.transfers, &new.keys));
+            assert!((&found.transfers, &found.keys) == (&new.transfers, &keys));
             for table in decoder.tables() {
                 let scan = whole(&decoder, &table.name);
                 let all = rows(&expected, scan.clone()).await;
