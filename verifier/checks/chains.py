@@ -24,14 +24,18 @@ NETWORKS = {
     4: Network("Rinkeby"),
     5: Network("Goerli"),
     10: Network("OP Mainnet", "its block 0 has token balances that no event shows, so holdings lack them"),
+    56: Network("BNB Chain"),
+    97: Network("BNB Chain's test network"),
     137: POLYGON,
     998: HYPEREVM._replace(name="HyperEVM's test network"),
     999: HYPEREVM,
     7447: Network("Corvid"),
+    8453: Network("Base"),
     17_000: Network("Holesky"),
     31_337: Network("anvil"),
     80_001: POLYGON._replace(name="Polygon's Mumbai"),
     80_002: POLYGON._replace(name="Polygon's Amoy"),
+    84_532: Network("Base Sepolia"),
     560_048: Network("Hoodi"),
     11_155_111: Network("Sepolia"),
 }
@@ -40,6 +44,11 @@ NETWORKS = {
 def coin_logs(document: Json) -> str:
     """The address that logs some moves of the chain's native coin. An unknown chain is read as Ethereum is."""
     return NETWORKS.get(int(document["chain_id"]), NETWORKS[1]).coin_logs
+
+
+def chain_name(document: Json) -> str:
+    network = NETWORKS.get(int(document["chain_id"])) if "finality" in document else Network("Corvid")
+    return f"chain {document['chain_id']}" + (f" ({network.name})" if network else "")
 
 
 def chain_warnings(document: Json) -> list[str]:

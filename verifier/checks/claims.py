@@ -3,7 +3,7 @@
 from collections import Counter
 
 from .basics import Json
-from .chains import chain_warnings
+from .chains import chain_name, chain_warnings
 from .negative import count_negative
 from .package import unchecked_starts
 from .reconciled import doubts, terms
@@ -43,7 +43,8 @@ def claims(document: Json, listed: list[Json] | None) -> str:
     if "finality" in document and ("report" in document or listed):
         lines.append("the rows leave out the native coin, which has no events")
     warned = "".join(f"  WARNING: {line}.\n" for line in chain_warnings(document) + lines)
-    return f"{warned}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}.{trust(document)}"
+    said = [f"is of {chain_name(document)}", f"proves {'; '.join(proved)}", f"only attests {'; '.join(attested)}"]
+    return warned + "\n".join(f"  It {line}." for line in said) + trust(document)
 
 
 def warnings(document: Json) -> dict[str, int]:

@@ -7,7 +7,8 @@ from operator import xor
 from os.path import commonprefix
 
 RATE = 136
-LAST_TYPE = 4
+# The types that stand before a receipt: Ethereum's, and the OP Stack's deposit.
+TYPES = (1, 2, 3, 4, 0x7E)
 
 
 def rotate(word: int, bits: int) -> int:
@@ -103,7 +104,7 @@ def header(rlp: bytes) -> tuple[int, bytes, int, bytes, bytes]:
 def receipts(body: bytes) -> Iterator[bytes]:
     items = split(body)
     for item in items:
-        kind, receipt = (item, next(items, b"")) if 1 <= item[0] <= LAST_TYPE else (b"", item)
+        kind, receipt = (item, next(items, b"")) if item[0] in TYPES else (b"", item)
         yield kind + of_list(*fields(receipt))
 
 

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 /// Everything through `block` is here.
 #[derive(Default, Serialize, Deserialize, ToSchema)]
 pub struct Watermark {
+    #[serde(default)]
+    pub chain_id: u64,
     /// Null before the first checkpoint is certified.
     pub block: Option<Height>,
     #[schema(value_type = Option<String>)]
@@ -25,6 +27,10 @@ pub struct Watermark {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    #[serde(default)]
+    pub chain_id: u64,
+    /// Null if the chain is unknown.
+    pub chain_name: Option<String>,
     /// The node that replied.
     pub node: String,
     /// Another number after each start of that node, and 0 until it has registered.

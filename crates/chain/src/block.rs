@@ -1,6 +1,6 @@
-use crate::{Flaw, Header, Native, Unreadable};
+use crate::{Header, Native};
 use bytes::Bytes;
-use corvid::{B256, Network, body};
+use corvid::{B256, body};
 use ethereum::{Receipt, encode_receipts};
 
 /// A block as a source served it. Its events are not known to be true.
@@ -31,14 +31,6 @@ impl Block {
 
     pub fn events(&self) -> body::Events<'_> {
         body::events(&self.body)
-    }
-
-    /// Refuses a type of transaction that can be read, but that its chain does not have in that meaning.
-    pub fn of_network(self, network: &Network) -> Result<Self, Unreadable> {
-        let foreign = (0..).zip(&self.receipts).find(|(_, receipt)| !network.receipt_types.contains(&receipt.kind));
-        let Some((tx_index, receipt)) = foreign else { return Ok(self) };
-        let (header, flaw) = (&self.header, Flaw::UnknownType { tx_index, kind: receipt.kind.into() });
-        Err(Unreadable { height: header.height, hash: header.hash(), parent: Some(header.parent), flaw })
     }
 
     /// Checks its events against the header, and hands the block back if they differ.

@@ -65,7 +65,9 @@ fn summary(status: &Status) -> Vec<String> {
         blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
     };
     let log = if status.query_log_under_replicated { ", and part of the query log" } else { "" };
+    let name = status.chain_name.as_deref().unwrap_or("which LedgerProof does not know");
     lines.extend([
+        format!("Chain        {}, {name}", status.chain_id),
         format!("Lag          {lag}, {ranges} ranges left to backfill{}", age.unwrap_or_default()),
         format!(
             "Stored       {stored} events in {} segments, {} a copy",

@@ -126,13 +126,10 @@ impl Verify {
         });
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
         let blocks = certificates.iter().map(|&it| evidence::last_block(it).0 + 1).max().unwrap_or(0);
-        let kind = files[places.first().copied().unwrap_or(0)].document().finality;
+        let document = files[places.first().copied().unwrap_or(0)].document();
+        let source = (document.finality, document.chain_id.parse().unwrap_or_default(), url.as_str());
         let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
-        match evidence::replay(&certificates, (kind, url.as_str()), runtime::cores(), |done| {
-            bar.set_position(done.blocks)
-        })
-        .await
-        {
+        match evidence::replay(&certificates, source, runtime::cores(), |done| bar.set_position(done.blocks)).await {
             Ok(replayed) => Ok(places.into_iter().zip(replayed).collect()),
             Err(ReplayError::Rejected(nth, reason)) => Err(Failure::of(&paths[places[nth]], reason)),
             Err(error @ ReplayError::Source(..)) => Err(Failure::Error(error.into())),

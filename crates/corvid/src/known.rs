@@ -3,7 +3,7 @@
 //! Holdings are complete only if every log of a chain is under its receipts roots. No header shows that, so it must be
 //! known of the chain.
 
-use crate::{Address, ChainKind, token::ETHER_LOGS};
+use crate::{Address, ChainKind, Height, token::ETHER_LOGS};
 use alloy_primitives::address;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,12 +13,25 @@ pub struct Network {
     pub flaw: Option<&'static str>,
     /// The types of its transactions and receipts that can be read. One number may mean other fields on another chain.
     pub receipt_types: &'static [u8],
+    /// Receipts below this block may hold a state root in place of a status.
+    pub byzantium: Height,
     /// The address that logs some moves of its native coin as ERC-20 transfers. They add up to no balance.
     pub coin_logs: Address,
 }
 
-const ETHEREUM: Network =
-    Network { name: "Ethereum", flaw: None, receipt_types: &[0, 1, 2, 3, 4], coin_logs: ETHER_LOGS };
+const ETHEREUM: Network = Network {
+    name: "Ethereum",
+    flaw: None,
+    receipt_types: &[0, 1, 2, 3, 4],
+    byzantium: 4_370_000,
+    coin_logs: ETHER_LOGS,
+};
+
+/// Its bridge's deposits are transactions of the type 0x7e, under both roots.
+const BASE: Network = Network { name: "Base", receipt_types: &[0, 1, 2, 3, 4, 0x7e], byzantium: 0, ..ETHEREUM };
+
+/// Its system transactions are ordinary ones, under both roots.
+const BNB_CHAIN: Network = Network { name: "BNB Chain", byzantium: 0, ..ETHEREUM };
 
 const POLYGON: Network = Network {
     name: "Polygon",
@@ -46,14 +59,18 @@ pub const NETWORKS: &[(u64, Network)] = &[
     (4, Network { name: "Rinkeby", ..ETHEREUM }),
     (5, Network { name: "Goerli", ..ETHEREUM }),
     (10, OP_MAINNET),
+    (56, BNB_CHAIN),
+    (97, Network { name: "BNB Chain's test network", ..BNB_CHAIN }),
     (137, POLYGON),
     (998, Network { name: "HyperEVM's test network", ..HYPEREVM }),
     (999, HYPEREVM),
     (7447, Network { name: "Corvid", ..ETHEREUM }),
+    (8453, BASE),
     (17_000, Network { name: "Holesky", ..ETHEREUM }),
-    (31_337, Network { name: "anvil", ..ETHEREUM }),
+    (31_337, Network { name: "anvil", receipt_types: BASE.receipt_types, ..ETHEREUM }),
     (80_001, Network { name: "Polygon's Mumbai", ..POLYGON }),
     (80_002, Network { name: "Polygon's Amoy", ..POLYGON }),
+    (84_532, Network { name: "Base Sepolia", ..BASE }),
     (560_048, Network { name: "Hoodi", ..ETHEREUM }),
     (11_155_111, Network { name: "Sepolia", ..ETHEREUM }),
 ];
@@ -107,6 +124,11 @@ impl ChainKind {
     /// [`Network::warning`], if the chain has Ethereum's format. Corvid's format commits to every event, under any ID.
     pub fn warning(self, chain_id: u64) -> Option<String> {
         Network::warning(chain_id).filter(|_| !self.is_corvid())
+    }
+
+    /// What people call the chain, unless it is unknown.
+    pub fn name(self, chain_id: u64) -> Option<&'static str> {
+        if self.is_corvid() { Some("Corvid") } else { Network::listed(chain_id).map(|network| network.name) }
     }
 
     /// Whether there is no [`Self::warning`].

@@ -4,9 +4,8 @@ use crate::json::{Receipts, Served};
 use crate::{Call, Client, Error};
 use alloy_primitives::U64;
 use chain::{Block, Unreadable};
-use corvid::{B256, CHECKPOINT_INTERVAL, Height, Span};
+use corvid::{B256, CHECKPOINT_INTERVAL, Height, Network, Span};
 use ethereum::Header;
-use serde::de::IgnoredAny;
 use serde_json::json;
 use serde_json::value::RawValue;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +21,19 @@ const BLOCK_RECEIPTS_TRIAL: u64 = 16;
 pub struct Head {
     pub number: U64,
     pub hash: B256,
+}
+
+/// The text of an object. Some gateways send the words of a refusal as a result.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "Box<RawValue>")]
+struct Object(Box<RawValue>);
+
+impl TryFrom<Box<RawValue>> for Object {
+    type Error = &'static str;
+
+    fn try_from(text: Box<RawValue>) -> Result<Self, Self::Error> {
+        text.get().starts_with('{').then_some(Self(text)).ok_or("it is no object")
+    }
 }
 
 pub(crate) fn block_call(height: Height, with_transactions: bool) -> Call {
@@ -50,8 +62,8 @@ impl Client {
     /// The blocks of `span`, up to the first that the endpoint lacks or has no receipts for.
     ///
     /// Their transactions' hashes have been checked against their headers. Their receipts have not.
-    pub async fn blocks(&self, span: Span) -> Result<Vec<Result<Block, Unreadable>>, Error> {
-        let blocks = self.fetch(span).await.inspect_err(|_| self.batch_blocks.store(1, Relaxed))?;
+    pub async fn blocks(&self, span: Span, network: &Network) -> Result<Vec<Result<Block, Unreadable>>, Error> {
+        let blocks = self.fetch(span, network).await.inspect_err(|_| self.batch_blocks.store(1, Relaxed))?;
         let items: u64 = blocks.iter().flatten().map(|block| block.counts.len() as u64 + block.event_count()).sum();
         // It grows slowly, since one empty block says little of the next.
         let most = CHECKPOINT_INTERVAL.min(2 * self.batch_blocks());
@@ -64,14 +76,14 @@ impl Client {
         self.batch_blocks.load(Relaxed)
     }
 
-    async fn fetch(&self, span: Span) -> Result<Vec<Result<Block, Unreadable>>, Error> {
+    async fn fetch(&self, span: Span, network: &Network) -> Result<Vec<Result<Block, Unreadable>>, Error> {
         let served = self.served(&Vec::from_iter(span.heights()), true).await?;
         let mut receipts =
             self.receipts(&Vec::from_iter(served.iter().filter(|it| it.needs_receipts()))).await?.into_iter();
         let complete = |block: &Served| match block.needs_receipts() {
             // A node that has pruned them may give an empty list.
-            true => receipts.next()?.filter(|it| !it.is_empty()).map(|it| block.with(it)),
-            false => Some(block.with(Receipts::default())),
+            true => receipts.next()?.filter(|it| !it.is_empty()).map(|it| block.with(it, network)),
+            false => Some(block.with(Receipts::default(), network)),
         };
         Ok(served.iter().map_while(complete).collect())
     }
@@ -113,25 +125,26 @@ impl Client {
         all.map_err(|error| refusal.unwrap_or(error))
     }
 
-    /// Whether it gives a single receipt of the first block that `served` has none for.
+    /// Whether it gives the last receipt of the first block for which `served` has too few.
     async fn has_more_singly(&self, blocks: &[&Served], served: &[Option<Receipts>]) -> bool {
-        let Some(absent) = served.iter().position(|it| it.as_ref().is_none_or(Receipts::is_empty)) else {
-            return false;
+        let is_short = |(block, receipts): &(&&Served, &Option<Receipts>)| {
+            receipts.as_ref().is_none_or(|it| it.are_fewer_than(block.tx_hashes().len()))
         };
-        self.gives_a_receipt_of(blocks[absent]).await
+        let Some((short, _)) = blocks.iter().zip(served).find(is_short) else { return false };
+        self.gives_a_receipt_of(short).await
     }
 
     async fn gives_a_receipt_of(&self, block: &Served) -> bool {
-        let (method, params) = receipt_call(&block.tx_hashes()[0]);
-        matches!(self.call(method, params).await, Ok(Some(IgnoredAny)))
+        let (method, params) = receipt_call(&block.tx_hashes()[block.tx_hashes().len() - 1]);
+        matches!(self.call(method, params).await, Ok(Some(Object(_))))
     }
 
     async fn receipts_singly(&self, blocks: &[&Served]) -> Result<Vec<Option<Receipts>>, Error> {
         let calls = Vec::from_iter(blocks.iter().flat_map(|block| block.tx_hashes()).map(receipt_call));
-        let mut each = self.call_all::<Box<RawValue>>(&calls).await?.into_iter();
+        let mut each = self.call_all::<Object>(&calls).await?.into_iter();
         let join = |block: &&Served| {
             let own = Vec::from_iter(each.by_ref().take(block.tx_hashes().len()));
-            let texts: Option<Vec<&str>> = own.iter().map(|it| it.as_deref().map(RawValue::get)).collect();
+            let texts: Option<Vec<&str>> = own.iter().map(|it| it.as_ref().map(|it| it.0.get())).collect();
             texts.map(|it| serde_json::from_str(&format!("[{}]", it.join(","))).or(Err(Error::Malformed))).transpose()
         };
         blocks.iter().map(join).collect()

@@ -64,9 +64,10 @@ impl Header {
         Self::read(bytes).ok_or(MalformedHeader)
     }
 
-    pub fn is_before_london(&self) -> bool {
+    /// Whether it has one of [`HEADER_FIELDS`], which tells its fork.
+    pub fn has(&self, field: &str) -> bool {
         let fields = alloy_rlp::Header::decode_raw(&mut &self.rlp[..]);
-        matches!(fields, Ok(PayloadView::List(fields)) if fields.len() == LEAST_HEADER_FIELDS)
+        matches!(fields, Ok(PayloadView::List(fields)) if HEADER_FIELDS[..fields.len()].contains(&field))
     }
 
     fn read(rest: &mut &[u8]) -> Option<Self> {

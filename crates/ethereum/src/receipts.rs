@@ -22,6 +22,8 @@ pub enum Outcome {
     Status(bool),
     /// Before Byzantium, the state's root after the transaction.
     StateRoot(B256),
+    /// A deposit's since Canyon, whose sender's nonce and version follow the logs. An earlier one has only a status.
+    Deposit { succeeded: bool, nonce: u64, version: u64 },
 }
 
 /// Puts a block's receipts together. `None` unless the events of `body` stand exactly where `counts` says.
@@ -39,12 +41,16 @@ pub fn encode_receipts(receipts: &[Receipt], counts: &[u32], body: &[u8]) -> Opt
         logs.clear();
         rest.split_off(..count as usize)?.iter().for_each(|event| put_log(event, &mut logs));
         match receipt.outcome {
-            Outcome::Status(succeeded) => succeeded.encode(&mut start),
+            Outcome::Status(succeeded) | Outcome::Deposit { succeeded, .. } => succeeded.encode(&mut start),
             Outcome::StateRoot(root) => root.encode(&mut start),
         }
         receipt.cumulative_gas.encode(&mut start);
         bloom.encode(&mut start);
         put_list_head(logs.len(), &mut start);
+        if let Outcome::Deposit { nonce, version, .. } = receipt.outcome {
+            nonce.encode(&mut logs);
+            version.encode(&mut logs);
+        }
         list.push(receipt.kind, &[&start, &logs]);
     }
     Some(list)

@@ -1,7 +1,7 @@
 //! The trie of a block's transactions or receipts, whose keys are their positions.
 
-use crate::LAST_TYPE;
 use crate::keccak::hash_all;
+use crate::{DEPOSIT_TYPE, LAST_TYPE};
 use alloy_rlp::{EMPTY_STRING_CODE, Encodable, PayloadView};
 use alloy_trie::Nibbles;
 use alloy_trie::nodes::{ExtensionNodeRef, LeafNodeRef};
@@ -110,7 +110,7 @@ fn hash_level(nodes: &[Node<'_>]) -> Vec<B256> {
 
 /// Takes an RLP list, after any type, from the start of `bytes`, and gives its encoded items.
 pub(crate) fn take_fields<'a>(bytes: &mut &'a [u8]) -> Option<Vec<&'a [u8]>> {
-    if let [1..=LAST_TYPE, rest @ ..] = *bytes {
+    if let [1..=LAST_TYPE | DEPOSIT_TYPE, rest @ ..] = *bytes {
         *bytes = rest;
     }
     match alloy_rlp::Header::decode_raw(bytes).ok()? {

@@ -7,7 +7,7 @@ use crate::tally::{Rules, Tally};
 use crate::{Answer, Bound, Rejection, Report};
 use chain::Block;
 use corvid::wire::{Compression, Decoder, Frame, Request};
-use corvid::{B256, ChainKind, Height, Span};
+use corvid::{B256, ChainKind, Height, Network, Span};
 use ethereum_rpc::signer::Witness;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
@@ -102,14 +102,14 @@ impl Run {
 
 enum Endpoint {
     Corvid { http: reqwest::Client, url: String },
-    Ethereum(Box<Witness>),
+    Ethereum(Box<Witness>, &'static Network),
 }
 
 impl Endpoint {
-    fn new(kind: ChainKind, url: &str) -> Result<Self, Trouble> {
+    fn new(kind: ChainKind, chain_id: u64, url: &str) -> Result<Self, Trouble> {
         if !kind.is_corvid() {
             let client = ethereum_rpc::Client::new(reqwest::Url::parse(url)?).with_patience(PATIENCE);
-            return Ok(Self::Ethereum(Witness::new(client).into()));
+            return Ok(Self::Ethereum(Witness::new(client).into(), Network::of(chain_id)));
         }
         let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build()?;
         Ok(Self::Corvid { http, url: url.trim_end_matches('/').into() })
@@ -117,15 +117,15 @@ impl Endpoint {
 
     /// The highest of these blocks of one chain that an Ethereum endpoint has finalized.
     async fn finalized(&self, blocks: BTreeSet<(Height, B256)>) -> Option<Height> {
-        let Self::Ethereum(witness) = self else { return None };
+        let Self::Ethereum(witness, _) = self else { return None };
         let last = witness.client.head("finalized").await.ok()?.number.to::<Height>();
         let &(height, hash) = blocks.iter().rfind(|block| block.0 <= last)?;
         (witness.vote(None, height).await.ok()? == hash).then_some(height)
     }
 
     async fn blocks(&self, span: Span, mut take: impl FnMut(Block) -> Result<(), Trouble>) -> Result<(), Trouble> {
-        let client = match self {
-            Self::Ethereum(witness) => &witness.client,
+        let (client, network) = match self {
+            Self::Ethereum(witness, network) => (&witness.client, network),
             Self::Corvid { http, url } => {
                 let request = Request::Blocks { span, compression: Compression::Packed };
                 let take = |frame| if let Frame::Block(block) = frame { take(block.into()).map(|()| 1) } else { Ok(0) };
@@ -134,7 +134,7 @@ impl Endpoint {
         };
         let mut start = span.start;
         while start < span.end {
-            let blocks = client.blocks(Span::new(start, span.end.min(start + client.batch_blocks()))).await;
+            let blocks = client.blocks(Span::new(start, span.end.min(start + client.batch_blocks())), network).await;
             let blocks = blocks.map_err(|error| format!("{} {error}", client.name()))?;
             if blocks.is_empty() {
                 return Err(format!("it lacks block {start} or its receipts").into());
@@ -151,7 +151,7 @@ impl Endpoint {
     async fn links(&self, span: Span) -> Result<Vec<(B256, B256)>, Trouble> {
         let mut links = Vec::new();
         match self {
-            Self::Ethereum(witness) => {
+            Self::Ethereum(witness, _) => {
                 let headers = witness.client.headers(&Vec::from_iter(span.heights())).await;
                 let headers = headers.map_err(|error| format!("{} {error}", witness.client.name()))?;
                 links.extend(headers.iter().flatten().map(|header| (header.parent, header.hash)));
@@ -287,13 +287,13 @@ pub fn last_block((bound, report): (&Bound, &Report)) -> (Height, B256) {
 /// so give it its own.
 pub async fn replay(
     certificates: &[(&Bound, &Report)],
-    (kind, url): (ChainKind, &str),
+    (kind, chain_id, url): (ChainKind, u64, &str),
     streams: usize,
     mut progress: impl FnMut(Replayed),
 ) -> Result<Vec<Replayed>, ReplayError> {
     let mut ends: BTreeSet<_> = certificates.iter().flat_map(|&it| [it.0.block + 1, last_block(it).0 + 1]).collect();
     let (all, streams) = (Span::new(0, ends.last().copied().unwrap_or(0)), streams.max(1));
-    let endpoint = Endpoint::new(kind, url).map_err(|trouble| ReplayError::Source(all, trouble))?;
+    let endpoint = Endpoint::new(kind, chain_id, url).map_err(|trouble| ReplayError::Source(all, trouble))?;
     let (last, mut rules) = (certificates.iter().map(|&it| last_block(it)).max().unwrap_or_default(), Rules::default());
     certificates.iter().for_each(|(bound, report)| rules.add(report, bound.block));
     let source = Arc::new(Source { endpoint, rules, last, streams, marks: OnceCell::new() });
@@ -391,7 +391,7 @@ mod tests {
     #[test]
     fn another_coins_logs_are_left_out_only_if_the_certificate_names_them() {
         let (mut body, topics) = (Vec::new(), [TRANSFER, WALLET.into_word().0, [0; 32]]);
-        let coin = corvid::Network::of(137).coin_logs;
+        let coin = Network::of(137).coin_logs;
         body::put_transaction(&mut body, 0, 1, &[0; 32]);
         body::put_event(&mut body, 0, &coin.0, &topics, &U256::from(3).to_be_bytes::<32>());
         for coin_logs in [None, Some(coin)] {

@@ -179,10 +179,7 @@ impl State {
         for segment in segments {
             let (span, summary) = (segment.span(), &segment.summary);
             require!(unsettled.covers(span) && !span.is_empty(), "{span} is not the tip's to store");
-            require!(
-                span.start / CHECKPOINT_INTERVAL == span.last() / CHECKPOINT_INTERVAL,
-                "{span} crosses a checkpoint"
-            );
+            check_within_window(span)?;
             let links_down = self.log.hash_before(span.start).is_none_or(|hash| hash == summary.parent);
             let links_up = self.log.segments.get(&span.end).is_none_or(|next| next.summary.parent == summary.last_hash);
             require!(links_down && links_up, "{span} does not link to the blocks beside it");
@@ -201,13 +198,13 @@ impl State {
         ahead.chain([reached]).chain(self.record.coming_watermark_ends())
     }
 
-    /// Each keeps its borders, so that a fork can still drop it alone.
+    /// Segments may be merged, but not across a checkpoint, since the frontier moves only to their ends.
     fn commit_tip_rewrite(&mut self, segments: Vec<Segment>) -> Result<Vec<FileId>, Refusal> {
         let span = linked_span(&segments)?;
-        let is_stored = self.log.segments_in(span).map(|it| it.span()).eq(segments.iter().map(Segment::span));
-        if span.start < self.log.frontier || !is_stored {
+        if span.start < self.log.frontier || !segments.iter().all(|it| self.log.is_run(it.span())) {
             return Err(Refusal::Taken);
         }
+        segments.iter().try_for_each(|it| check_within_window(it.span()))?;
         self.commit_rewrite(span, segments)
     }
 
@@ -273,6 +270,11 @@ impl State {
         }
         Ok(())
     }
+}
+
+fn check_within_window(span: Span) -> Result<(), Refusal> {
+    require!(span.start / CHECKPOINT_INTERVAL == span.last() / CHECKPOINT_INTERVAL, "{span} crosses a checkpoint");
+    Ok(())
 }
 
 /// The span of segments that follow one another and link by hash.

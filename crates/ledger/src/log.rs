@@ -109,9 +109,14 @@ impl IngestLog {
 
     /// Whether `span` is made of whole, settled segments with no hole among them.
     pub fn is_settled_run(&self, span: Span) -> bool {
+        span.end <= self.frontier && self.is_run(span)
+    }
+
+    /// The same, settled or not.
+    pub(crate) fn is_run(&self, span: Span) -> bool {
         let end =
             self.segments_in(span).try_fold(span.start, |at, next| (next.span().start == at).then(|| next.span().end));
-        !span.is_empty() && span.end <= self.frontier && end == Some(span.end)
+        !span.is_empty() && end == Some(span.end)
     }
 
     /// The hash of the block before `end`, if a checkpoint or a segment's border gives it.

@@ -1,10 +1,10 @@
 //! A block's header and transactions, checked against its hash and its transactions root.
 
 use super::transactions::Encoded;
-use super::{Hex, Receipts, put_list};
+use super::{Hex, Receipts, Types, put_list};
 use alloy_primitives::U64;
 use chain::{Block, Flaw, Unreadable};
-use corvid::{B256, Height};
+use corvid::{B256, Height, Network};
 use ethereum::{HEADER_FIELDS, Header, LEAST_HEADER_FIELDS};
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -25,7 +25,8 @@ const NUMBERS: [&str; 9] = [
 ];
 
 /// Members of a block that are known not to be in its header.
-const BESIDE_HEADER: [&str; 5] = ["hash", "size", "totalDifficulty", "uncles", "withdrawals"];
+const BESIDE_HEADER: [&str; 7] =
+    ["hash", "size", "totalDifficulty", "uncles", "withdrawals", "milliTimestamp", "timestampMs"];
 
 /// Several times as many as any chain's blocks have.
 const MOST_MEMBERS: usize = 256;
@@ -36,8 +37,9 @@ pub struct Served {
     pub height: Height,
     pub hash: B256,
     header: Result<Header, Flaw>,
-    /// Those of the transactions that the header commits to.
-    tx_hashes: Result<Vec<B256>, Flaw>,
+    /// Those of the transactions that the header commits to, if those were served.
+    tx_hashes: Option<Vec<B256>>,
+    types: Types,
 }
 
 impl Served {
@@ -53,9 +55,10 @@ impl Served {
         !self.tx_hashes().is_empty()
     }
 
-    pub fn with(&self, receipts: Receipts) -> Result<Block, Unreadable> {
-        let (header, tx_hashes) = (self.header()?, self.tx_hashes.as_deref().map_err(Flaw::clone));
-        tx_hashes.and_then(|hashes| receipts.into_block(header, hashes)).map_err(|flaw| self.unreadable(flaw))
+    pub fn with(&self, receipts: Receipts, network: &Network) -> Result<Block, Unreadable> {
+        let header = self.header()?;
+        let tx_hashes = self.types.check(network).and(self.tx_hashes.as_deref().ok_or(Flaw::Transactions));
+        tx_hashes.and_then(|hashes| receipts.into_block(header, hashes, network)).map_err(|flaw| self.unreadable(flaw))
     }
 
     fn unreadable(&self, flaw: Flaw) -> Unreadable {
@@ -106,10 +109,10 @@ impl<'de> Visitor<'de> for Members<'de> {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Served, A::Error> {
-        let mut transactions = Ok(Default::default());
+        let mut transactions = Encoded::default();
         while let Some(name) = members.next_key()? {
             match name {
-                "transactions" => transactions = members.next_value::<Encoded>()?.0,
+                "transactions" => transactions = members.next_value()?,
                 _ if self.0.len() == MOST_MEMBERS => return Err(A::Error::custom("too many members")),
                 _ => drop(self.0.insert(name, members.next_value()?)),
             }
@@ -118,10 +121,8 @@ impl<'de> Visitor<'de> for Members<'de> {
         let (height, hash) =
             named.map(|(number, hash)| (number.to(), hash)).ok_or_else(|| A::Error::custom("unnamed"))?;
         let header = self.header(hash).and_then(|it| if it.number == height { Ok(it) } else { Err(Flaw::Hash) });
-        let tx_hashes = header
-            .as_ref()
-            .map_err(Flaw::clone)
-            .and_then(|header| transactions?.hashes(header.transactions_root).ok_or(Flaw::Transactions));
-        Ok(Served { height, hash, header, tx_hashes })
+        let Encoded { all, types } = transactions;
+        let tx_hashes = header.as_ref().ok().and_then(|header| all?.hashes(header.transactions_root));
+        Ok(Served { height, hash, header, tx_hashes, types })
     }
 }

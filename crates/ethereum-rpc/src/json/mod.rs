@@ -7,6 +7,7 @@ mod block;
 mod bounded;
 mod receipts;
 mod transactions;
+mod types;
 
 pub use block::Served;
 pub use bounded::AtMost;
@@ -15,6 +16,7 @@ pub use receipts::Receipts;
 use alloy_primitives::hex;
 use alloy_rlp::{EMPTY_STRING_CODE, Header};
 use serde::Deserialize;
+use types::Types;
 
 /// A string of hexadecimal digits after `0x`. Each method gives `None` if it is absent or anything else.
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -28,11 +30,6 @@ impl<'a> Hex<'a> {
 
     fn number(self) -> Option<u64> {
         u64::from_str_radix(self.digits()?, 16).ok()
-    }
-
-    /// The type of a transaction or a receipt. Those from before Berlin may have none.
-    fn kind(self) -> Option<u64> {
-        if self.0.is_some() { self.number() } else { Some(0) }
     }
 
     fn array<const N: usize>(self) -> Option<[u8; N]> {

@@ -1,17 +1,16 @@
 //! A block's receipts, with their logs laid out as a body.
 
 use super::bounded::Long;
-use super::transactions::known_type;
-use super::{Hex, decode};
+use super::{Hex, Types, decode};
 use chain::{Block, Flaw};
-use corvid::{B256, Height, body};
-use ethereum::{Header, Outcome, Receipt, encode_receipts};
+use corvid::{B256, Network, body};
+use ethereum::{DEPOSIT_TYPE, Header, Outcome, Receipt, encode_receipts};
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use std::fmt;
 
-/// Mainnet's first block whose receipts have a status. Other chains got there sooner.
-const BYZANTIUM: Height = 4_370_000;
+/// The version of a deposit's receipt since Canyon.
+const CANYON_VERSION: u64 = 1;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", bound = "'de: 'a")]
@@ -24,6 +23,10 @@ struct Object<'a> {
     root: Hex<'a>,
     cumulative_gas_used: Hex<'a>,
     logs: Vec<Log<'a>>,
+    #[serde(default)]
+    deposit_nonce: Hex<'a>,
+    #[serde(default)]
+    deposit_receipt_version: Hex<'a>,
 }
 
 #[derive(Deserialize)]
@@ -44,7 +47,9 @@ pub struct Receipts {
     body: Vec<u8>,
     /// Where each of those ends, with its transaction's index.
     hash_ends: Vec<(usize, usize)>,
-    flaw: Option<Flaw>,
+    types: Types,
+    /// Whether one could not be read. The rest were then passed over.
+    is_flawed: bool,
 }
 
 impl<'de> Deserialize<'de> for Receipts {
@@ -62,7 +67,7 @@ impl<'de> Visitor<'de> for Receipts {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
         while let Some(object) = items.next_element()? {
-            self.flaw = self.flaw.take().or_else(|| self.push(&object).err());
+            self.is_flawed = self.is_flawed || self.push(&object).is_none();
         }
         Ok(self)
     }
@@ -70,21 +75,29 @@ impl<'de> Visitor<'de> for Receipts {
 
 impl Receipts {
     pub fn is_empty(&self) -> bool {
-        self.receipts.is_empty() && self.flaw.is_none()
+        self.are_fewer_than(1)
     }
 
-    fn push(&mut self, object: &Object<'_>) -> Result<(), Flaw> {
-        let kind = known_type(object.r#type.kind().ok_or(Flaw::Receipts)?, self.receipts.len() as u32)?;
+    pub fn are_fewer_than(&self, count: usize) -> bool {
+        self.receipts.len() < count && !self.is_flawed
+    }
+
+    fn push(&mut self, object: &Object<'_>) -> Option<()> {
+        let kind = self.types.note(object.r#type, self.receipts.len() as u32)?;
         let state_root = object.root.array().map(B256::new);
-        let outcome = match object.status.number() {
-            Some(status @ (0 | 1)) => Outcome::Status(status == 1),
-            _ => Outcome::StateRoot(state_root.ok_or(Flaw::Receipts)?),
+        let outcome = match (object.status.number(), object.deposit_nonce.number()) {
+            (Some(status @ (0 | 1)), Some(nonce)) if kind == DEPOSIT_TYPE => {
+                let version = object.deposit_receipt_version.number().unwrap_or(0);
+                Outcome::Deposit { succeeded: status == 1, nonce, version }
+            }
+            (Some(status @ (0 | 1)), _) => Outcome::Status(status == 1),
+            _ => Outcome::StateRoot(state_root?),
         };
-        let cumulative_gas = object.cumulative_gas_used.number().ok_or(Flaw::Receipts)?;
-        self.push_logs(&object.logs).ok_or(Flaw::Receipts)?;
+        let cumulative_gas = object.cumulative_gas_used.number()?;
+        self.push_logs(&object.logs)?;
         self.state_roots.extend(state_root);
         self.receipts.push(Receipt { kind, outcome, cumulative_gas });
-        Ok(())
+        Some(())
     }
 
     fn push_logs(&mut self, logs: &[Log<'_>]) -> Option<()> {
@@ -111,10 +124,20 @@ impl Receipts {
         Some(())
     }
 
-    pub(super) fn into_block(self, header: Header, tx_hashes: &[B256]) -> Result<Block, Flaw> {
-        let Self { mut receipts, state_roots, counts, mut body, hash_ends, flaw } = self;
-        if let Some(flaw) = flaw.or((receipts.len() != tx_hashes.len()).then_some(Flaw::Receipts)) {
-            return Err(flaw);
+    pub(super) fn into_block(self, header: Header, tx_hashes: &[B256], network: &Network) -> Result<Block, Flaw> {
+        let Self { mut receipts, state_roots, counts, mut body, hash_ends, types, is_flawed } = self;
+        types.check(network)?;
+        if is_flawed || receipts.len() != tx_hashes.len() {
+            return Err(Flaw::Receipts);
+        }
+        // Regolith serves a deposit's nonce, but only Canyon hashes it. The header tells them apart if no version is served.
+        for receipt in &mut receipts {
+            if let Outcome::Deposit { succeeded, nonce, version: 0 } = receipt.outcome {
+                receipt.outcome = match header.has("withdrawalsRoot") {
+                    true => Outcome::Deposit { succeeded, nonce, version: CANYON_VERSION },
+                    false => Outcome::Status(succeeded),
+                };
+            }
         }
         for (end, tx_index) in hash_ends {
             body[end - size_of::<B256>()..end].copy_from_slice(tx_hashes[tx_index].as_slice());
@@ -126,7 +149,11 @@ impl Receipts {
         let has_status = receipts.iter().any(|it| matches!(it.outcome, Outcome::Status(_)));
         if has_status && state_roots.len() == receipts.len() && !is_proved(&receipts) {
             receipts.iter_mut().zip(state_roots).for_each(|(it, root)| it.outcome = Outcome::StateRoot(root));
-        } else if has_status && header.number < BYZANTIUM && header.is_before_london() && !is_proved(&receipts) {
+        } else if has_status
+            && header.number < network.byzantium
+            && !header.has("baseFeePerGas")
+            && !is_proved(&receipts)
+        {
             return Err(Flaw::NoStateRoots);
         }
         Ok(Block { header: header.into(), counts, body: body.into(), receipts })

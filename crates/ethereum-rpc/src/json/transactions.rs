@@ -1,13 +1,14 @@
 //! A block's transactions, which are encoded only to get their hashes and their root.
 
 use super::bounded::Long;
-use super::{Hex, put_list};
-use chain::Flaw;
+use super::{Hex, Types, put_list};
+use alloy_rlp::Encodable;
 use corvid::B256;
-use ethereum::{LAST_TYPE, List};
+use ethereum::{DEPOSIT_TYPE, List};
 use serde::Deserialize;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -39,6 +40,11 @@ struct Transaction<'a> {
     v: Hex<'a>,
     r: Hex<'a>,
     s: Hex<'a>,
+    source_hash: Hex<'a>,
+    from: Hex<'a>,
+    mint: Hex<'a>,
+    /// geth writes it as a boolean, and reth as a number. Both leave it out if it is false.
+    is_system_tx: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -74,6 +80,7 @@ impl Transaction<'_> {
     /// Appends its fields. Types 1 to 4 are those of EIP-2930, EIP-1559, EIP-4844 and EIP-7702.
     fn put(&self, kind: u8, out: &mut Vec<u8>) -> Option<()> {
         match kind {
+            DEPOSIT_TYPE => return self.put_deposit(out),
             0 => put_numbers(&[self.nonce, self.gas_price], out),
             1 => put_numbers(&[self.chain_id, self.nonce, self.gas_price], out),
             _ => put_numbers(&[self.chain_id, self.nonce, self.max_priority_fee_per_gas, self.max_fee_per_gas], out),
@@ -104,6 +111,14 @@ impl Transaction<'_> {
             })?;
         }
         put_numbers(&[Hex(self.y_parity.0.or(self.v.0)), self.r, self.s], out)
+    }
+
+    /// A deposit has no signature, and the nonce that it is served with is not its own.
+    fn put_deposit(&self, out: &mut Vec<u8>) -> Option<()> {
+        [self.source_hash, self.from, Hex(self.to.0.or(Some("0x")))].iter().try_for_each(|it| it.put_bytes(out))?;
+        put_numbers(&[Hex(self.mint.0.or(Some("0x0"))), self.value, self.gas], out)?;
+        matches!(self.is_system_tx.map(RawValue::get), Some("true" | r#""0x1""#)).encode(out);
+        self.input.put_bytes(out)
     }
 
     /// What follows it in its network form, if it was served with its blobs.
@@ -148,17 +163,23 @@ impl Transactions {
     }
 }
 
-/// Refuses a type whose encoding is not known.
-pub fn known_type(kind: u64, tx_index: u32) -> Result<u8, Flaw> {
-    u8::try_from(kind).ok().filter(|&kind| kind <= LAST_TYPE).ok_or(Flaw::UnknownType { tx_index, kind })
+/// A block's list of transactions.
+pub struct Encoded {
+    /// `None` if any cannot be encoded, as the mere hashes that a request for a header gets cannot.
+    pub all: Option<Transactions>,
+    /// Those up to the first that cannot be encoded.
+    pub types: Types,
 }
 
-/// A block's list of transactions. One of mere hashes, which a request for a header gets, is a flaw.
-pub struct Encoded(pub Result<Transactions, Flaw>);
+impl Default for Encoded {
+    fn default() -> Self {
+        Self { all: Some(Transactions::default()), types: Types::default() }
+    }
+}
 
 impl<'de> Deserialize<'de> for Encoded {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        input.deserialize_seq(Self(Ok(Transactions::default())))
+        input.deserialize_seq(Self::default())
     }
 }
 
@@ -172,13 +193,13 @@ impl<'de> Visitor<'de> for Encoded {
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
         let (mut fields, mut tx_index) = (Vec::new(), 0);
         while let Some(transaction) = items.next_element_seed(ObjectOrHash)? {
-            self.0 = self.0.and_then(|mut all| {
-                let kind = known_type(transaction.r#type.kind().ok_or(Flaw::Transactions)?, tx_index)?;
+            self.all = self.all.and_then(|mut all| {
+                let kind = self.types.note(transaction.r#type, tx_index)?;
                 fields.clear();
-                transaction.put(kind, &mut fields).ok_or(Flaw::Transactions)?;
+                transaction.put(kind, &mut fields)?;
                 all.list.push(kind, &[&fields]);
                 all.sidecars.extend(transaction.sidecar().map(|sidecar| (tx_index, sidecar)));
-                Ok(all)
+                Some(all)
             });
             tx_index += 1;
         }

@@ -2,7 +2,7 @@
 
 use crate::{endpoint, serve};
 use axum::{Json, response::IntoResponse};
-use corvid::Span;
+use corvid::{Network, Span};
 use ethereum_rpc::{Client, Error};
 use serde_json::{Value, json};
 
@@ -34,7 +34,7 @@ async fn no_list_in_a_block_is_kept_if_its_items_are_empty() {
         let (mut block, mut receipt) = crate::receipts::block(true.into());
         flood(&mut block, &mut receipt);
         let url = endpoint(move |method, _| crate::receipts::result(method, &block, &receipt)).await;
-        Client::new(url).blocks(Span::single(1)).await.err()
+        Client::new(url).blocks(Span::single(1), Network::of(1)).await.err()
     });
     assert_eq!(futures::future::join_all(trials).await, [Some(Error::Malformed); 7]);
 }

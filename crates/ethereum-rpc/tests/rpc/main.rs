@@ -1,4 +1,5 @@
 mod choice;
+mod deposits;
 mod floods;
 mod habits;
 mod receipts;

@@ -5,7 +5,7 @@ use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root
 use alloy_consensus::{Eip658Value, Header, Receipt, ReceiptEnvelope, SignableTransaction, TxEnvelope, TxLegacy};
 use alloy_primitives::Signature;
 use axum::{Json, http::StatusCode, response::IntoResponse};
-use corvid::{B256, Span};
+use corvid::{B256, Network, Span};
 use ethereum_rpc::{Client, Url};
 use serde_json::{Value, json};
 
@@ -13,8 +13,14 @@ const STATE_ROOT: B256 = B256::repeat_byte(9);
 
 /// Block 1 of a chain from before London, and its one receipt.
 pub fn block(status: Eip658Value) -> (Value, Value) {
-    let transactions = [TxEnvelope::from(TxLegacy::default().into_signed(Signature::test_signature()))];
-    let receipts = [ReceiptEnvelope::Legacy(Receipt { status, cumulative_gas_used: 1, logs: Vec::new() }.with_bloom())];
+    block_of(1, status)
+}
+
+/// The same with so many equal transactions.
+fn block_of(count: usize, status: Eip658Value) -> (Value, Value) {
+    let transactions = vec![TxEnvelope::from(TxLegacy::default().into_signed(Signature::test_signature())); count];
+    let receipts =
+        vec![ReceiptEnvelope::Legacy(Receipt { status, cumulative_gas_used: 1, logs: Vec::new() }.with_bloom()); count];
     let (transactions_root, receipts_root) =
         (calculate_transaction_root(&transactions), calculate_receipt_root(&receipts));
     let header = Header { number: 1, transactions_root, receipts_root, ..Header::default() };
@@ -32,7 +38,8 @@ pub fn result(method: &str, block: &Value, receipt: &Value) -> Value {
 }
 
 async fn verify(url: Url) -> Result<(), String> {
-    let mut blocks = Client::new(url).blocks(Span::single(1)).await.map_err(|error| error.to_string())?;
+    let mut blocks =
+        Client::new(url).blocks(Span::single(1), Network::of(1)).await.map_err(|error| error.to_string())?;
     let block = blocks.pop().ok_or("it is absent")?.map_err(|unreadable| unreadable.flaw.to_string())?;
     block.verify().map(drop).map_err(|(error, _)| error.to_string())
 }
@@ -64,6 +71,12 @@ async fn single_receipts_are_enough_however_a_blocks_are_refused() {
         });
         assert_eq!(verify(url.await).await, Ok(()), "{code}");
     }
+}
+
+#[tokio::test]
+async fn single_receipts_are_asked_for_if_a_blocks_list_is_short() {
+    let (block, receipt) = block_of(2, true.into());
+    assert_eq!(verify(endpoint(move |method, _| result(method, &block, &receipt)).await).await, Ok(()));
 }
 
 async fn verify_served_as(outcome: Eip658Value, status: Value, root: Value) -> Result<(), String> {

@@ -5,8 +5,8 @@ use alloy_consensus::{BlockBody, Header, TxEnvelope};
 use alloy_primitives::{Log, U64, hex};
 use alloy_rlp::{PayloadView, decode_exact};
 use chain::{Block, Flaw};
-use corvid::Span;
 use corvid::body::{self, Event};
+use corvid::{Network, Span};
 use ethereum_rpc::Client;
 use segment::{Decoder, SealError};
 use serde_json::{Value, json};
@@ -47,7 +47,7 @@ async fn fetch((block, receipts): (Value, Value)) -> Result<Block, Flaw> {
     let span = Span::single(number(&block));
     let url =
         endpoint(move |method, _| if method == "eth_getBlockReceipts" { &receipts } else { &block }.clone()).await;
-    Client::new(url).blocks(span).await.unwrap().remove(0).map_err(|unreadable| unreadable.flaw)
+    Client::new(url).blocks(span, Network::of(1)).await.unwrap().remove(0).map_err(|unreadable| unreadable.flaw)
 }
 
 fn seal(block: &Block) -> Result<segment::Sealed, SealError> {

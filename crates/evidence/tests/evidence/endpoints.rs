@@ -29,7 +29,7 @@ async fn replay_ethereum(habit: fn(&Value, Value) -> Response) -> Result<Replaye
     let bound = Bound { block_hash, ..WORLD.certificate(holdings()).bound.unwrap() };
     let report = Report::new(Answer::Holdings { rows: Vec::new() }, Vec::new(), Undecoded::default(), 1, 1);
     let kind = ChainKind::Ethereum(FinalityRule::sign(&[7; 32].into(), 1, 1));
-    Ok(evidence::replay(&[(&bound, &report)], (kind, &url), 3, drop).await?[0])
+    Ok(evidence::replay(&[(&bound, &report)], (kind, 1, &url), 3, drop).await?[0])
 }
 
 #[tokio::test]
@@ -68,7 +68,7 @@ async fn large_sums_are_kept_only_of_blocks_whose_headers_lead_to_the_certified_
     let (url, draft) = (serve(&WORLD.chain).await, WORLD.certificate(holdings()));
     let replay = async |bound: &Bound| {
         let certificate = (bound, draft.report.as_ref().unwrap());
-        evidence::replay(&[certificate], (ChainKind::Corvid, &url), 1 << 21, drop).await
+        evidence::replay(&[certificate], (ChainKind::Corvid, 0, &url), 1 << 21, drop).await
     };
     let bound = draft.bound.clone().unwrap();
     assert_eq!(replay(&bound).await.unwrap()[0].blocks, BOUND + 1);

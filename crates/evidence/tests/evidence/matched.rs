@@ -189,7 +189,7 @@ async fn each_version_is_replayed_under_its_own_rules() {
     for (draft, warnings) in paired().into_iter().chain(of_today()).zip([4, 1, 0, 0]) {
         let signed = verify(&file(draft), &WORLD.keys()).unwrap();
         let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-        evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await.unwrap();
+        evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, &url), 3, drop).await.unwrap();
         assert_eq!(superseded(&signed), warnings);
     }
 }
@@ -207,7 +207,7 @@ async fn refute_false_matches(draft: fn(Value) -> Draft) {
         changes.iter().for_each(|(path, value)| *answer.pointer_mut(path).unwrap() = value.clone());
         let signed = verify(&file(draft(answer)), &WORLD.keys()).map_err(|reason| format!("offline: {reason}"))?;
         let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-        let read = evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await;
+        let read = evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, &url), 3, drop).await;
         read.map(|read| read[0].blocks).map_err(|error| error.to_string())
     };
     assert_eq!(judge(&[]).await, Ok(261));

@@ -19,7 +19,7 @@ pub async fn serve(chain: &Simulator) -> String {
 async fn replay(answer: Answer, url: &str) -> Result<Replayed, ReplayError> {
     let signed = verify(&file(WORLD.certificate(answer)), &WORLD.keys()).expect("it passes the offline checks");
     let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    Ok(evidence::replay(&[(bound, report)], (ChainKind::Corvid, url), 3, drop).await?[0])
+    Ok(evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, url), 3, drop).await?[0])
 }
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn items_are_replayed_just_if_the_report_counts_them_and_no_rule_says_othe
     let url = serve(&WORLD.chain).await;
     let replay = async |draft: &Draft| {
         let certificate = (draft.bound.as_ref().unwrap(), draft.report.as_ref().unwrap());
-        let read = evidence::replay(&[certificate], (ChainKind::Corvid, &url), 3, drop).await;
+        let read = evidence::replay(&[certificate], (ChainKind::Corvid, 0, &url), 3, drop).await;
         read.map(|read| read[0].unexplained).map_err(|error| error.to_string())
     };
     for answer in [holdings(), statement(), reconciliation()] {
@@ -65,13 +65,13 @@ async fn one_reading_of_the_chain_serves_every_bound_and_names_the_false_report(
     let drafts = [at(BOUND, statement()), at(99, held("1030")), at(BOUND, reconciliation()), at(last, holdings())];
     let certificates = drafts.each_ref().map(|draft| (draft.bound.as_ref().unwrap(), draft.report.as_ref().unwrap()));
     let mut read = Vec::new();
-    let replayed = evidence::replay(&certificates[..3], (ChainKind::Corvid, &url), 3, |done| read.push(done.blocks))
+    let replayed = evidence::replay(&certificates[..3], (ChainKind::Corvid, 0, &url), 3, |done| read.push(done.blocks))
         .await
         .unwrap();
     assert!(replayed.iter().map(|it| it.blocks).eq([BOUND + 1, 100, BOUND + 1]));
     assert!(read.is_sorted_by(|a, b| a < b) && read.last() == Some(&(BOUND + 1)));
     assert!(matches!(
-        evidence::replay(&certificates, (ChainKind::Corvid, &url), 3, drop).await,
+        evidence::replay(&certificates, (ChainKind::Corvid, 0, &url), 3, drop).await,
         Err(ReplayError::Rejected(3, _))
     ));
 }
@@ -130,7 +130,7 @@ async fn a_replay_warns_of_standard_events_in_no_balance_and_refutes_a_count_tha
         draft.report.as_mut().unwrap().unexplained = unexplained;
         let signed = verify(&file(draft), &WORLD.keys()).unwrap();
         let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-        match evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await {
+        match evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, &url), 3, drop).await {
             Ok(read) => {
                 let warnings = signed.verdict(Some(&read[0])).warnings.concat();
                 assert!(is_sound && warnings.contains(&format!("in no balance: {UNEXPLAINED}.")), "{warnings}");
@@ -147,8 +147,9 @@ async fn the_transfers_of_an_unread_token_are_warned_of_and_counted_by_a_replay(
     draft.report.as_mut().unwrap().token_rules = Some(vec![RuledToken { token: LEAD, rule: TokenRule::Unread }]);
     let signed = verify(&file(draft), &WORLD.keys()).unwrap();
     let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    let read =
-        evidence::replay(&[(bound, report)], (ChainKind::Corvid, &serve(&WORLD.chain).await), 3, drop).await.unwrap();
+    let read = evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, &serve(&WORLD.chain).await), 3, drop)
+        .await
+        .unwrap();
     assert_eq!(read[0].unexplained, UNEXPLAINED + 2);
     let warnings = signed.verdict(None).warnings.concat();
     assert!(warnings.contains("may be transfers of an unread token: 1."), "{warnings}");

@@ -179,9 +179,8 @@ impl Shared {
     }
 
     async fn blocks(&self, part: Span) -> Result<Vec<Frame>, Error> {
-        let blocks = self.client.blocks(part).await?;
         let network = Network::of(self.ledger.view().chain.unwrap_or_default().id);
-        let blocks = blocks.into_iter().map(|block| block?.of_network(network));
+        let blocks = self.client.blocks(part, network).await?.into_iter();
         Ok(blocks.map(|block| block.map_or_else(Frame::Unreadable, Frame::Block)).collect())
     }
 

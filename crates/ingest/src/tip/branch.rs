@@ -23,6 +23,8 @@ pub(super) struct Branch {
     last_time: Option<Millis>,
     /// An Ethereum block that would extend it, but has an earlier time.
     pub too_early: Option<Named>,
+    /// Its endpoint may have more headers, which are being read.
+    pub is_partial: bool,
 }
 
 impl Branch {
@@ -35,6 +37,7 @@ impl Branch {
             hashes: log.hash_before(log.frontier).into_iter().collect(),
             last_time,
             too_early: None,
+            is_partial: false,
         }
     }
 
@@ -44,7 +47,13 @@ impl Branch {
         let blocks = window.signed();
         let parent = blocks.first().map_or(Some(checkpoint.hash), |&first| window.parent_of(first));
         let hashes = parent.into_iter().chain(blocks.iter().map(|block| block.hash)).collect();
-        Some(Self { start: window.span.end - blocks.len() as u64, hashes, last_time: None, too_early: None })
+        Some(Self {
+            start: window.span.end - blocks.len() as u64,
+            hashes,
+            last_time: None,
+            too_early: None,
+            is_partial: false,
+        })
     }
 
     /// Its part above the frontier, if it stands on that.
@@ -54,6 +63,13 @@ impl Branch {
             hashes: self.hashes[(log.frontier - self.start) as usize..].to_vec(),
             ..*self
         })
+    }
+
+    /// All but its last `depth` blocks, if that leaves any.
+    pub fn without_last(&self, depth: u64) -> Option<Self> {
+        let kept = self.span().len().checked_sub(depth).filter(|&kept| kept > 0)?;
+        let hashes = self.hashes[..=kept as usize].to_vec();
+        Some(Self { start: self.start, hashes, last_time: None, too_early: None, is_partial: false })
     }
 
     pub fn span(&self) -> Span {
@@ -70,8 +86,10 @@ impl Branch {
         self.span().end.saturating_sub(self.last_time.is_none().into())
     }
 
-    pub fn blocks(&self) -> impl Iterator<Item = Named> {
-        (self.start..).zip(&self.hashes[1..]).map(|(height, &hash)| Named { height, hash })
+    /// Its blocks within `span`.
+    pub fn blocks(&self, span: Span) -> impl Iterator<Item = Named> {
+        let heights = span.start.max(self.start)..span.end;
+        heights.map_while(|height| Some(Named { height, hash: self.hash_before(height + 1)? }))
     }
 
     pub fn hash_before(&self, end: Height) -> Option<B256> {
@@ -129,7 +147,10 @@ pub(super) fn choose<'a>(
     branches.map(|branch| if is_refuted(&branch) { Branch::on_frontier(log) } else { branch }).max_by_key(|branch| {
         let reached = signed().filter(|checkpoint| checkpoint.end() <= branch.span().end).count();
         let is_stored = branch.rollback_from(log).is_none();
-        (reached, branch.span().end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)
+        // One that is still being read may well be as long as the stored one.
+        let stored_end = log.segments.get_max().filter(|_| is_stored && branch.is_partial).map(|(_, it)| it.span().end);
+        let end = branch.span().end.max(stored_end.unwrap_or(0));
+        (reached, end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)
     })
 }
 
@@ -156,7 +177,8 @@ mod tests {
     fn on_a_settled_block_that_is_not_stored_yet_its_header_gives_the_time() {
         let settled = Header { height: 63, time: 5000, ..Header::default() };
         let next = |time| Header { height: 64, parent: settled.hash(), time, ..settled };
-        let mut branch = Branch { start: 64, hashes: vec![settled.hash()], last_time: None, too_early: None };
+        let mut branch =
+            Branch { start: 64, hashes: vec![settled.hash()], last_time: None, too_early: None, is_partial: false };
         assert!(!branch.accept(&Header { time: 0, ..settled }.into()) && !branch.accept(&next(1).into()));
         assert_eq!(branch.wanted(), 63);
         assert!(branch.accept(&settled.into()) && !branch.accept(&next(1).into()) && branch.accept(&next(5001).into()));

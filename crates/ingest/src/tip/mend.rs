@@ -18,11 +18,9 @@ impl Owner {
     pub(super) async fn mend(&self, branch: &Branch) -> Result<bool, Unpublished> {
         let view = self.ingest.ledger.view();
         let end = branch.rollback_from(&view.log).unwrap_or(branch.span().end);
-        let is_usable =
-            |it: &Segment| view.segment_loss(it).is_none() && it.decodings.contains_key(&view.decoders.active);
         let unsettled = view.log.segments.range(view.log.frontier..).map(|(_, segment)| segment);
         let unusable: Vec<Arc<Segment>> =
-            unsettled.filter(|it| it.span().end <= end && !is_usable(it)).cloned().collect();
+            unsettled.filter(|it| it.span().end <= end && !is_usable(&view, it)).cloned().collect();
         let reading = stream::iter(unusable).map(|segment| self.blocks_of(&view, segment, branch));
         let (mut reading, mut runs, mut bytes) = (reading.buffered(BLOCKS_AT_ONCE), Vec::new(), 0);
         while bytes < self.ingest.sizes.segment_bytes / 4
@@ -33,7 +31,11 @@ impl Owner {
         }
         drop(reading);
         drop(view);
+        self.rewrite(runs).await
+    }
 
+    /// Replaces the segments of each run by one, and tells whether that was done for any.
+    pub(super) async fn rewrite(&self, runs: Vec<Run>) -> Result<bool, Unpublished> {
         let (ingest, mut has_mended) = (self.ingest.clone(), false);
         if runs.is_empty() {
             return Ok(false);
@@ -57,8 +59,12 @@ impl Owner {
         if let Some(blocks) = self.ingest.unpack(view, &segment).await {
             return Some(blocks);
         }
-        let named: Vec<_> = branch.blocks().filter(|block| segment.span().contains(block.height)).collect();
+        let named: Vec<_> = branch.blocks(segment.span()).collect();
         let obtaining = stream::iter(named).map(|block| obtain(&self.ingest.source, block, Priority::Tip));
         obtaining.buffered(BLOCKS_AT_ONCE).try_collect().await.ok()
     }
+}
+
+pub(super) fn is_usable(view: &State, segment: &Segment) -> bool {
+    view.segment_loss(segment).is_none() && segment.decodings.contains_key(&view.decoders.active)
 }

@@ -9,13 +9,14 @@ mod branch;
 mod faults;
 mod holes;
 mod mend;
+mod merge;
 mod step;
 mod trace;
 
 use crate::pack::Unpublished;
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use branch::Branch;
-use corvid::{B256, Checkpoint, Height};
+use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Height};
 use faults::{Awaited, GRACE};
 use futures::future::{Either, join_all, select};
 use ledger::{Grant, IngestLog, State, Task};
@@ -28,6 +29,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use trace::Branches;
+
+/// The most headers that are read at once, and the most blocks that are asked for from the first absent one on. It bounds
+/// a commit, and the gaps that made-up blocks can have.
+const STRIDE: u64 = 3 * CHECKPOINT_INTERVAL;
 
 /// How often faulty blocks are asked for again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -179,7 +184,8 @@ impl Owner {
                 if retries && tried >= GRACE && branch.span().end < settled_end(&log) && !is_behind {
                     signed = self.step_over_hole(branch.span().end).await?.or(signed);
                 }
-                has_mended = self.can_store && (retries || has_mended) && self.mend(&branch).await?;
+                has_mended =
+                    self.can_store && (retries || has_mended) && (self.mend(&branch).await? || self.merge().await?);
                 last_followed = Instant::now();
                 last_retry = if retries { last_followed } else { last_retry };
                 if has_stored || has_mended {
@@ -195,10 +201,19 @@ impl Owner {
 
     /// The first block that is neither stored nor checked, of those that `branch` has or a checkpoint signs.
     fn lowest_wanted(&self, log: &IngestLog, branch: &Branch) -> Option<Height> {
-        let is_checked =
-            |height| branch.hash_before(height + 1).is_some_and(|hash| self.checked.lock().contains(&hash));
-        let mut heights = log.frontier..branch.span().end.max(settled_end(log));
-        heights.find(|&height| log.segment_at(height).is_none() && !is_checked(height))
+        Some(self.first_absent(log, branch, log.frontier)).filter(|&it| it < branch.span().end.max(settled_end(log)))
+    }
+
+    /// The first block from `height` on that is neither stored nor, as a block of `branch`, checked.
+    fn first_absent(&self, log: &IngestLog, branch: &Branch, mut height: Height) -> Height {
+        let checked = self.checked.lock();
+        loop {
+            height = match log.segment_at(height) {
+                Some(segment) => segment.span().end,
+                None if branch.hash_before(height + 1).is_some_and(|hash| checked.contains(&hash)) => height + 1,
+                None => return height,
+            };
+        }
     }
 
     fn note_progress(&self, reached: Height) {

@@ -1,14 +1,14 @@
 //! Committing the difference between the log and one branch.
 
-use super::Owner;
 use super::branch::Branch;
 use super::faults::Step;
+use super::{Owner, STRIDE};
 use crate::Class;
 use crate::fetch::{BLOCKS_AT_ONCE, Fault, Saved, obtain, weight};
 use crate::pack::{Run, Unpublished};
 use crate::reports::{self, Named};
 use chain::VerifiedBlock;
-use corvid::{Height, ends_on_checkpoint};
+use corvid::{Height, Span, ends_on_checkpoint};
 use futures::future::{OptionFuture, try_join};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use ledger::{IngestLog, Work};
@@ -39,8 +39,9 @@ impl Owner {
         let fork = OptionFuture::from(rollback_from.map(|from| self.first_orphan(log, branch, from))).await;
         let step = Step { log, branch, rollback_from, began: Instant::now() };
         let is_wanted = |it: &Named| !step.is_stored(it.height) && (retries || step.listed(it.height).is_none());
-        let wanted =
-            Vec::from_iter(branch.blocks().filter(|it| is_wanted(it) && !self.checked.lock().contains(&it.hash)));
+        let first = self.first_absent(log, branch, branch.span().start).min(rollback_from.unwrap_or(Height::MAX));
+        let stride = branch.blocks(Span::new(first, first + STRIDE));
+        let wanted = Vec::from_iter(stride.filter(|it| is_wanted(it) && !self.checked.lock().contains(&it.hash)));
         let obtaining = stream::iter(wanted).map(|block| async move {
             match earlier.find(block).await {
                 Some(saved) => Ok(saved),

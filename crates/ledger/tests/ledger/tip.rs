@@ -153,3 +153,22 @@ fn a_range_is_not_taken_for_faulty_on_the_tips_word() {
     ledger.run(ledger::Command::Revoke(epoch)).unwrap();
     assert_eq!(ledger.pending(), [(span(128, 256), false)]);
 }
+
+#[test]
+fn the_tips_segments_are_merged_only_whole_and_within_a_window() {
+    let (mut ledger, owner) = at_tip();
+    let branch = ledger.branch.clone();
+    let stored = [span(128, 130), span(130, 192), span(192, 200), span(201, 210)];
+    ledger.commit(&owner, owner.tip(&branch, None, &stored)).unwrap();
+    let merged = |branch, blocks| Work::Rewrite(vec![owner.segment(branch, blocks)]);
+    for blocks in [span(128, 140), span(129, 192), span(192, 210)] {
+        assert_eq!(ledger.commit(&owner, merged(&branch, blocks)), Err(Refusal::Taken), "{blocks}");
+    }
+    assert_invalid(ledger.commit(&owner, merged(&branch, span(130, 200))), "crosses a checkpoint");
+    let fork = branch.fork_at(150);
+    assert_invalid(ledger.commit(&owner, merged(&fork, span(128, 192))), "other blocks");
+    ledger.commit(&owner, merged(&branch, span(128, 192))).unwrap();
+    assert_eq!((ledger.state.log.segments_in(span(128, 192)).count(), ledger.state.log.linked_end()), (1, 200));
+    ledger.settle(branch.checkpoint(192)).unwrap();
+    assert_eq!(ledger.watermark_end(), 192);
+}

@@ -4,6 +4,7 @@ mod chain_key;
 mod chains;
 mod loss;
 mod node;
+mod rollup;
 mod year_end;
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +13,7 @@ use harness::client::Client;
 use harness::cluster::Manifest;
 use harness::process::{Process, free_ports};
 use harness::wait::{require, until};
-use node::{Anvil, Lie, Proxy, SECRET, quantity, transfer, wallet};
+use node::{Anvil, ETHEREUM, Lie, Proxy, SECRET, quantity, transfer, wallet};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -26,9 +27,13 @@ struct World {
 
 impl World {
     async fn new() -> Result<Self> {
+        Self::of(ETHEREUM).await
+    }
+
+    async fn of(options: &str) -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let site = Site::for_tests(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?;
-        let anvil = Anvil::start(&site, free_ports(1)).await?;
+        let anvil = Anvil::start(&site, free_ports(1), options).await?;
         Ok(Self { token: anvil.deploy().await?, anvil, demo: None, site, _dir: dir })
     }
 
@@ -211,8 +216,8 @@ async fn false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes()
         }
     };
     shows(&client, "/v1/status", "has fields that this version does not know").await?;
-    *proxies[3].lie.lock() = |it| with_receipt(it, |receipt| receipt["type"] = json!("0x7e"));
-    shows(&client, "/v1/gaps", "transaction 1 has the type 0x7e").await?;
+    *proxies[3].lie.lock() = |it| with_receipt(it, |receipt| receipt["type"] = json!("0x6a"));
+    shows(&client, "/v1/gaps", "transaction 1 has the type 0x6a").await?;
     assert_eq!(client.watermark().await?, None);
 
     *proxies[3].lie.lock() = |_| ();
@@ -239,7 +244,7 @@ async fn a_demo_waits_for_an_anvil_that_is_still_starting() -> Result<()> {
     demo.start()?;
     until("its first words", || async { require(demo.last_words(5).contains("127.0.0.1"), "none") }).await?;
     ensure!(demo.last_words(5).contains("Waiting for"), "{}", demo.last_words(5));
-    let _anvil = Anvil::start(&site, port).await?;
+    let _anvil = Anvil::start(&site, port, ETHEREUM).await?;
     until("the demo", || async { Manifest::read(&folder) }).await.map(drop)
 }
 

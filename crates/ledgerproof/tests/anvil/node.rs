@@ -47,17 +47,18 @@ async fn post(url: &str, request: &Value) -> Result<Value> {
     Ok(reqwest::Client::builder().no_proxy().build()?.post(url).json(request).send().await?.json().await?)
 }
 
-/// It mines only when told to, and its last eight blocks are not finalized.
+/// The options of a chain whose last eight blocks are not finalized.
+pub const ETHEREUM: &str = "--slots-in-an-epoch 4 --hardfork prague";
+
+/// It mines only when told to.
 pub struct Anvil {
     pub url: String,
     _process: Process,
 }
 
 impl Anvil {
-    pub async fn start(site: &Site, port: u16) -> Result<Self> {
-        let line = format!(
-            "anvil --host 127.0.0.1 --port {port} --slots-in-an-epoch 4 --no-mining --hardfork prague --silent"
-        );
+    pub async fn start(site: &Site, port: u16, options: &str) -> Result<Self> {
+        let line = format!("anvil --host 127.0.0.1 --port {port} --no-mining --silent {options}");
         let process = Process::new(&site.family, line.split(' ').map(String::from).collect(), site.log("anvil"));
         process.start()?;
         let anvil = Self { url: format!("http://127.0.0.1:{port}"), _process: process };

@@ -178,6 +178,7 @@ async fn a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past() -> 
         );
     }
     let metrics = String::from_utf8(client.get_unread("/metrics", &[]).await?.bytes)?;
+    let metrics = metrics.replace(r#"{chain_id="7447"}"#, "");
     let gauges: Vec<_> = metrics.lines().filter_map(|line| line.strip_prefix("ledgerproof_")).collect();
     assert_eq!(gauges, ["stalled 1", "has_quorum 0", "ledger_conflict 0", "archive_problem 0"]);
     world.cluster.start()?;

@@ -22,7 +22,7 @@ fn printed(world: &World) -> Result<String> {
 
 async fn gauge(world: &World, name: &str) -> Result<Option<u64>> {
     let text = String::from_utf8(world.client().get_unread("/metrics", &[]).await?.bytes)?;
-    let value = text.lines().find_map(|line| line.strip_prefix(&format!("ledgerproof_{name} ")));
+    let value = text.lines().find_map(|line| line.strip_prefix(&format!(r#"ledgerproof_{name}{{chain_id="7447"}} "#)));
     Ok(value.map(str::parse).transpose()?)
 }
 

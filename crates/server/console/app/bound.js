@@ -173,7 +173,7 @@ export function bounded(stamp, ...content) {
         : ["provisional", readsPresent ? "⚠ Not certified" : "⚠ Provisional"];
   const finality = stamp.final ? "and final, " : "so far, ";
   const reach = block === null ? "No block is certified yet" : `${finality}through block ${count(block)}`;
-  const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version}`;
+  const versions = ` · fund list v${stamp.funds_version} · tokens v${stamp.tokens_version} · decoder v${stamp.decoder_version} · chain ${stamp.chain_id}`;
   const warning = readsPresent
     ? "The query reads the clock, the open gaps or the breaks, so it may give other rows when it is run again or exported."
     : "Not certified, since provisional blocks were allowed, and a fork may still replace any that are past W. Do not report these figures.";

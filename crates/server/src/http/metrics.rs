@@ -71,7 +71,8 @@ async fn metrics(
         Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &headers).is_ok() => None,
         Err(error) => return Err(error),
     };
-    let mut registry = Registry::with_prefix("ledgerproof");
+    let chain = ("chain_id".into(), status::chain_id(&node.ledger.view()).to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("ledgerproof", [chain].into_iter());
     let is_stalled = status.as_ref().is_none_or(|status| status.stalled.is_some());
     for (name, help, holds) in [
         ("stalled", "1 if W cannot advance, or blocks below it are lost", is_stalled),
@@ -118,6 +119,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("watermark_events", "Events through W", watermark.map(|watermark| watermark.events)),
         ("watermark_time_seconds", "The Unix time of block W", watermark_time),
         ("settled_tip_block", "The newest checkpoint seen", watermark.and_then(|watermark| watermark.settled_tip)),
+        ("provisional_tip_block", "The last block that a provisional answer can use", status.provisional_tip),
         ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
         ("archive_wait", "1 if changes and W wait for the archive", Some(status.archive.wait.is_some().into())),

@@ -49,15 +49,21 @@ pub fn check_restored(view: &ledger::State) -> Result<()> {
     Err(ApiError::unavailable(format!("the cluster is being restored to {goal}")))
 }
 
+pub fn chain_id(view: &ledger::State) -> u64 {
+    view.chain.unwrap_or_default().id
+}
+
 fn watermark_of(view: &ledger::State) -> Result<Watermark> {
     check_restored(view)?;
     let settled_tip = view.log.settled_tip().map(|checkpoint| checkpoint.height);
     let disputed_from = view.log.conflict.map(|_| view.log.certified_end());
+    let chain_id = chain_id(view);
     let Some(watermark) = &view.log.watermark else {
-        return Ok(Watermark { settled_tip, disputed_from, ..Watermark::default() });
+        return Ok(Watermark { chain_id, settled_tip, disputed_from, ..Watermark::default() });
     };
     let time = i64::try_from(watermark.time).ok().and_then(|time| jiff::Timestamp::from_millisecond(time).ok());
     Ok(Watermark {
+        chain_id,
         block: Some(watermark.checkpoint.height),
         block_hash: Some(watermark.checkpoint.hash),
         time: time.map(|time| time.to_string()),
@@ -109,6 +115,8 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
     let leader = node.ledger.leader().map(|name| name.to_string());
     Status {
+        chain_id: chain_id(&view),
+        chain_name: view.chain_kind.name(chain_id(&view)).map(String::from),
         node: node.ledger.vitals().node().to_string(),
         incarnation: node.ledger.vitals().incarnation().0,
         leader,
@@ -238,6 +246,7 @@ struct GapParams {
 
 #[derive(Serialize)]
 struct Gaps {
+    chain_id: u64,
     #[serde(flatten)]
     page: query::GapPage,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -246,7 +255,7 @@ struct Gaps {
 
 /// Every open gap, in chain order.
 #[utoipa::path(get, path = "/v1/gaps", params(GapParams), responses(
-    (status = OK, body = Object, description = "`gaps`: `block`, `tx_index`, `event_index`, `kind`, `last_block`, \
+    (status = OK, body = Object, description = "`chain_id`. `gaps`: `block`, `tx_index`, `event_index`, `kind`, `last_block`, \
         `block_hash` and `note` of each. `next`: a cursor, if there are more. `stalled`: why W stands, if it does though there is no gap."),
     ApiError,
 ))]
@@ -257,7 +266,11 @@ async fn gaps(State(node): App, caller: Caller, Params(params): Params<GapParams
     let page = node.engine.gaps(&caller.view, after, limit);
     let page = tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(page));
     let has_none = after.is_none() && page.gaps.is_empty() && page.next.is_none();
-    Ok(Json(Gaps { page, stalled: has_none.then(|| stalled(&node, &caller.view)).flatten() }))
+    Ok(Json(Gaps {
+        chain_id: chain_id(&caller.view),
+        page,
+        stalled: has_none.then(|| stalled(&node, &caller.view)).flatten(),
+    }))
 }
 
 #[cfg(test)]

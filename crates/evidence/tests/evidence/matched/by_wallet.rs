@@ -98,7 +98,7 @@ async fn judge(url: &str, mut answer: Value, changes: &[(&str, Value)]) -> Resul
     let signed =
         verify(&file(of_third_version(answer)), &WORLD.keys()).map_err(|reason| format!("offline: {reason}"))?;
     let evidence::Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    evidence::replay(&[(bound, report)], (ChainKind::Corvid, url), 3, drop).await.map_err(|it| it.to_string())?;
+    evidence::replay(&[(bound, report)], (ChainKind::Corvid, 0, url), 3, drop).await.map_err(|it| it.to_string())?;
     let verdict = signed.verdict(None);
     Ok([verdict.warnings, verdict.attested].concat())
 }

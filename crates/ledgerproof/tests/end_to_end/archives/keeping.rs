@@ -211,7 +211,7 @@ async fn w_and_changes_wait_for_an_archive_that_is_gone_and_status_says_so(it: A
     };
     until("status to name the wait", names_the_wait).await?;
     let metrics = reqwest::Client::new().get(format!("{}/metrics", client.url())).bearer_auth(&admin.token);
-    assert!(metrics.send().await?.text().await?.contains("ledgerproof_archive_wait 1"));
+    assert!(metrics.send().await?.text().await?.contains(r#"ledgerproof_archive_wait{chain_id="7447"} 1"#));
     let mut status = Command::new(&it.world.turn.site.binary);
     let shown = run(status.args(["status", "--url", client.url(), "--token", &admin.token]))?;
     assert!(shown.contains(&format!("{}: changes and W wait for it", it.location)), "{shown}");

@@ -129,7 +129,11 @@ async fn if_the_archive_went_back_too_every_node_refuses_until_the_operator_keep
         let reason = status.body["error"]["message"].as_str().unwrap_or_default();
         assert!(status.status == 503 && reason.contains("n3") && reason.contains("resolve-conflict"), "{reason}");
         let metrics = until("the metrics", || async { client.get("/metrics", &[]).await?.ok() }).await?;
-        assert!(metrics.as_str().is_some_and(|metrics| metrics.contains("ledgerproof_ledger_conflict 1")));
+        assert!(
+            metrics
+                .as_str()
+                .is_some_and(|metrics| metrics.contains(r#"ledgerproof_ledger_conflict{chain_id="7447"} 1"#))
+        );
     }
     let (n1, n3) = (cluster.node("n1")?, cluster.node("n3")?);
     assert!(format!("{:#}", forgotten.resolve(n3, &["--keep"]).unwrap_err()).contains("a running node"));
