@@ -2,7 +2,7 @@
 
 use crate::json::AtMost;
 use crate::throttle::{MOST_CALLS, Throttle};
-use crate::{Error, Http, http};
+use crate::{Error, Head, Http, http};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Deserialize;
@@ -148,6 +148,8 @@ impl Client {
 
     /// The answer to each call. What a batch leaves unanswered is asked again in smaller ones, down to a call by itself,
     /// and that is repeated a few times.
+    ///
+    /// Any refusals slow the calls, since a limit on the rate can have any words. Those that are known only save time.
     pub(crate) async fn answers<T: DeserializeOwned>(&self, calls: &[Call]) -> Result<Vec<Result<T, NoResult>>, Error> {
         let mut results = Vec::from_iter(calls.iter().map(|_| Err(NoResult::Lacking)));
         let (mut open, mut deadline) = (Vec::from_iter(0..calls.len()), Instant::now() + self.patience);
@@ -161,7 +163,8 @@ impl Client {
             let (ids, sent) = (Vec::from_iter(open.drain(..count)), Instant::now());
             let posted = self.post(calls, &ids).await;
             let (answers, bytes) = posted.unwrap_or_else(|error| (ids.iter().map(|_| Err(error)).collect(), 0));
-            if answers.iter().any(Result::is_ok) {
+            let answered = answers.iter().filter(|answer| answer.is_ok()).count();
+            if answered > 0 {
                 // The results of many replies may take no more memory than those of one.
                 room = room.checked_sub(bytes).ok_or(Error::Malformed)?;
             }
@@ -181,8 +184,16 @@ impl Client {
                 std::mem::take(&mut retry).smaller.into_iter().for_each(|calls| throttle.limit_to(calls));
                 continue;
             };
+            if error.is_outage() || error.is_unknown_method() {
+                return Err(error);
+            }
             if error != Error::RateLimited {
-                sleep(retry.pause_after(error, count)?).await;
+                retry.slowdowns += u32::from(self.throttle.lock().note_refusal(sent, answered, count));
+                match retry.pause_after(error, count) {
+                    Some(pause) => sleep(pause).await,
+                    None if Instant::now() < deadline && self.is_worth_waiting(&mut retry).await => {}
+                    None => return Err(error),
+                }
                 continue;
             }
             let mut throttle = self.throttle.lock();
@@ -196,6 +207,24 @@ impl Client {
             }
         }
         Ok(results)
+    }
+
+    /// Tells a call that is refused for the rate from one that always is, by whether a plain call is refused as well.
+    async fn is_worth_waiting(&self, retry: &mut Retry) -> bool {
+        if retry.has_control_passed {
+            self.throttle.lock().excuse(retry.slowdowns);
+            return false;
+        }
+        // One that has never answered is more likely to refuse the key.
+        if !self.throttle.lock().has_answered() {
+            return false;
+        }
+        let Some((_, start)) = self.throttle.lock().reserve(1, self.patience) else { return false };
+        sleep_until(start).await;
+        let control = self.post::<Head>(&[("eth_getBlockByNumber", json!(["latest", false]))], &[0]).await;
+        // The limit may have ended just now, so the call has one more try.
+        retry.has_control_passed = control.is_ok_and(|(answers, _)| answers[0].is_ok());
+        true
     }
 
     /// Sends the calls with these `ids` in one request, and gives an answer for each, and the reply's size.
@@ -244,24 +273,24 @@ struct Retry {
     refusals: u32,
     failed_batches: u32,
     failed_singles: u32,
+    /// How often those two have slowed the calls.
+    slowdowns: u32,
+    has_control_passed: bool,
     /// The batches to try now. Other callers learn of it only if that helps, since an outage says nothing of their size.
     smaller: Option<usize>,
 }
 
 impl Retry {
     /// How long to wait after a request of `count` calls has failed, unless that is the end.
-    fn pause_after(&mut self, error: Error, count: usize) -> Result<Duration, Error> {
-        if error.is_outage() || error.is_unknown_method() {
-            return Err(error);
-        }
+    fn pause_after(&mut self, error: Error, count: usize) -> Option<Duration> {
         if count > 1 {
             self.failed_batches += 1;
             self.smaller = (self.failed_batches > 1).then(|| count.div_ceil(2));
-            return Ok(Duration::ZERO);
+            return Some(Duration::ZERO);
         }
         self.failed_singles += 1;
         let goes_on = error.may_pass() && self.failed_singles < TRIES;
-        goes_on.then(|| FIRST_PAUSE * (1 << (self.failed_singles - 1))).ok_or(error)
+        goes_on.then(|| FIRST_PAUSE * (1 << (self.failed_singles - 1)))
     }
 }
 

@@ -11,6 +11,8 @@ const LIMIT_STANDS: Duration = Duration::from_secs(10);
 /// The time between calls after the first refusal for their rate. Each further one doubles it.
 const FIRST_SPACING: Duration = Duration::from_millis(1);
 const MOST_SPACING: Duration = Duration::from_secs(1);
+/// Refused requests in a row from which on each one counts as a refusal for the rate. One alone may be chance.
+const REFUSALS_IN_A_ROW: u32 = 2;
 /// What an answered request leaves of the spacing.
 const EASING: f64 = 0.9;
 /// The least that a refusal for the rate holds up all calls.
@@ -27,12 +29,23 @@ pub struct Throttle {
     slowed: Instant,
     next_start: Instant,
     silence: Duration,
+    refusals_in_a_row: u32,
+    has_answered: bool,
 }
 
 impl Throttle {
     pub fn new() -> Self {
         let (now, spacing) = (Instant::now(), Duration::ZERO);
-        Self { calls: MOST_CALLS, calls_since: now, spacing, slowed: now, next_start: now, silence: SILENCE }
+        Self {
+            calls: MOST_CALLS,
+            calls_since: now,
+            spacing,
+            slowed: now,
+            next_start: now,
+            silence: SILENCE,
+            refusals_in_a_row: 0,
+            has_answered: false,
+        }
     }
 
     pub fn calls(&self) -> usize {
@@ -57,7 +70,12 @@ impl Throttle {
         Some((calls, start))
     }
 
+    pub fn has_answered(&self) -> bool {
+        self.has_answered
+    }
+
     pub fn note_answer(&mut self, sent: Instant) {
+        (self.refusals_in_a_row, self.has_answered) = (0, true);
         self.spacing = self.spacing.mul_f64(EASING);
         self.silence = self.silence.mul_f64(EASING).max(2 * sent.elapsed()).clamp(SILENCE, MOST_SILENCE);
     }
@@ -73,12 +91,26 @@ impl Throttle {
         (self.calls, self.calls_since) = (self.calls.min(calls), Instant::now());
     }
 
-    /// Requests that were under way together count once.
-    pub fn note_too_fast(&mut self, sent: Instant) {
-        if sent >= self.slowed {
+    /// Notes that only some calls of a request were answered, or none, and tells whether that has slowed the calls.
+    pub fn note_refusal(&mut self, sent: Instant, answered: usize, asked: usize) -> bool {
+        self.has_answered |= answered > 0;
+        self.refusals_in_a_row = if 2 * answered > asked { 0 } else { self.refusals_in_a_row.saturating_add(1) };
+        self.refusals_in_a_row >= REFUSALS_IN_A_ROW && self.note_too_fast(sent)
+    }
+
+    /// Takes back so many slowdowns, since they were for a call that is refused at any rate.
+    pub fn excuse(&mut self, slowdowns: u32) {
+        self.spacing /= 2u32.saturating_pow(slowdowns);
+    }
+
+    /// Tells whether it has slowed the calls. Requests that were under way together count once.
+    pub fn note_too_fast(&mut self, sent: Instant) -> bool {
+        let is_news = sent >= self.slowed;
+        if is_news {
             (self.spacing, self.slowed) = ((2 * self.spacing).clamp(FIRST_SPACING, MOST_SPACING), Instant::now());
             self.pause(Duration::ZERO);
         }
+        is_news
     }
 
     pub fn pause(&mut self, asked: Duration) {

@@ -128,3 +128,49 @@ async fn a_batch_on_which_the_endpoint_hangs_up_is_halved() {
     });
     echoes_all(url, 64).await;
 }
+
+/// It refuses so many requests after its first, and records when each one came.
+async fn limited(refusals: u32, habit: fn(&Value) -> Response) -> (Client, std::sync::mpsc::Receiver<Instant>) {
+    let ((sender, arrivals), requests) = (std::sync::mpsc::channel(), AtomicU32::new(0));
+    let url = serve(move |request| {
+        sender.send(Instant::now()).ok();
+        match (1..=refusals).contains(&requests.fetch_add(1, Relaxed)) {
+            true => habit(&request),
+            false if request["method"] == "echo" => Json(echo(&request)).into_response(),
+            false => Json(answer(&request, &|_, _| Value::Null)).into_response(),
+        }
+    });
+    (Client::new(url.await).with_patience(Duration::from_secs(600)), arrivals)
+}
+
+#[tokio::test]
+async fn a_limit_in_any_words_slows_the_calls_and_is_waited_out() {
+    let habits: [fn(&Value) -> Response; 5] = [
+        |call| Json(refusal(&call["id"], -32429, "Throughput limit reached")).into_response(),
+        |call| Json(refusal(&call["id"], -32600, "Come back later")).into_response(),
+        |call| Json(json!({"id": call["id"], "result": "This key has had enough"})).into_response(),
+        |_| StatusCode::FORBIDDEN.into_response(),
+        |_| StatusCode::SERVICE_UNAVAILABLE.into_response(),
+    ];
+    let trial = async |habit| {
+        let (client, arrivals) = limited(10, habit).await;
+        for nth in 0..2 {
+            assert_eq!(client.call("echo", json!([nth])).await, Ok(Some(nth)));
+        }
+        // Starving this test can only make it longer. Without the slowdown, the tries would take 0.31 s.
+        let arrivals = Vec::from_iter(arrivals.try_iter());
+        assert!(arrivals[10] - arrivals[2] >= Duration::from_millis(400));
+    };
+    futures::future::join_all(habits.map(trial)).await;
+}
+
+#[tokio::test]
+async fn a_call_that_is_always_refused_is_not_waited_for() {
+    let url = serve(|call| match call["method"] == "echo" {
+        true => Json(refusal(&call["id"], -32000, "Too much for one reply")).into_response(),
+        false => Json(answer(&call, &|_, _| Value::Null)).into_response(),
+    });
+    let client = Client::new(url.await).with_patience(Duration::from_secs(1 << 30));
+    assert_eq!(client.call::<u32>("other", json!([])).await, Ok(None));
+    assert_eq!(client.call::<u32>("echo", json!([1])).await, Err(Error::Refused(-32000)));
+}
