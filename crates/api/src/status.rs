@@ -126,6 +126,8 @@ pub struct NodeStatus {
     pub name: String,
     pub address: String,
     pub zone: Option<String>,
+    /// Of LedgerProof, as the node last reported it.
+    pub version: Option<String>,
     pub roles: Vec<String>,
     pub up: bool,
     pub writable: bool,

@@ -27,7 +27,7 @@ pub async fn show(client: &Client, format: Format) -> Result<bool> {
         if format == Format::Table {
             writeln!(std::io::stdout(), "{}\n", summary(&status).join("\n"))?;
         }
-        let columns = "name address zone roles up writable draining voter files bytes";
+        let columns = "name address zone version roles up writable draining voter files bytes";
         format.print(&reply, &Rows::pick(&reply["nodes"], columns))
     };
     let lacks_copies = status.query_log_under_replicated || status.archive.lacks_query_log;

@@ -15,15 +15,21 @@ pub struct Network {
     pub receipt_types: &'static [u8],
     /// Receipts below this block may hold a state root in place of a status.
     pub byzantium: Height,
+    /// The age that W stays under while the chain is healthy: its time to finality and 64 blocks' time, with room to spare.
+    pub oldest_watermark_seconds: u64,
     /// The address that logs some moves of its native coin as ERC-20 transfers. They add up to no balance.
     pub coin_logs: Address,
 }
+
+/// [`Network::oldest_watermark_seconds`] where blocks are final within seconds.
+const PROMPT_SECONDS: u64 = 600;
 
 const ETHEREUM: Network = Network {
     name: "Ethereum",
     flaw: None,
     receipt_types: &[0, 1, 2, 3, 4],
     byzantium: 4_370_000,
+    oldest_watermark_seconds: 3600,
     coin_logs: ETHER_LOGS,
 };
 
@@ -31,7 +37,8 @@ const ETHEREUM: Network = Network {
 const BASE: Network = Network { name: "Base", receipt_types: &[0, 1, 2, 3, 4, 0x7e], byzantium: 0, ..ETHEREUM };
 
 /// Its system transactions are ordinary ones, under both roots.
-const BNB_CHAIN: Network = Network { name: "BNB Chain", byzantium: 0, ..ETHEREUM };
+const BNB_CHAIN: Network =
+    Network { name: "BNB Chain", byzantium: 0, oldest_watermark_seconds: PROMPT_SECONDS, ..ETHEREUM };
 
 const POLYGON: Network = Network {
     name: "Polygon",
@@ -124,6 +131,10 @@ impl ChainKind {
     /// [`Network::warning`], if the chain has Ethereum's format. Corvid's format commits to every event, under any ID.
     pub fn warning(self, chain_id: u64) -> Option<String> {
         Network::warning(chain_id).filter(|_| !self.is_corvid())
+    }
+
+    pub fn oldest_watermark_seconds(self, chain_id: u64) -> u64 {
+        if self.is_corvid() { PROMPT_SECONDS } else { Network::of(chain_id).oldest_watermark_seconds }
     }
 
     /// What people call the chain, unless it is unknown.

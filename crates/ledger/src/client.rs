@@ -53,6 +53,10 @@ pub struct Grant {
 impl Grant {
     /// See [`Command::Acquire`].
     pub async fn acquire(ledger: &Arc<dyn Ledger>, task: Option<Task>) -> Result<Self, LedgerError> {
+        // Other work may be what a running question waits for.
+        if ledger.vitals().is_stopping() && matches!(task, None | Some(Task::Tip | Task::Range(_))) {
+            return std::future::pending().await;
+        }
         let outcome = ledger.submit(Command::Acquire { node: ledger.vitals().node().clone(), task }).await?;
         let Outcome::Granted(lease) = outcome else { unreachable!("{outcome:?} is no answer to Acquire") };
         ledger.vitals().set_held(lease.epoch, true);

@@ -135,6 +135,12 @@ pub enum Command {
     /// What it discards is taken to be lost. For a run that may be wrong there is [`Command::DiscardIndex`].
     Accounts(Family, RunChange),
     Sums(crate::sums::SumsChange),
+    /// The version of LedgerProof that a process runs. It is only shown.
+    SetVersion {
+        node: NodeName,
+        incarnation: Incarnation,
+        version: String,
+    },
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

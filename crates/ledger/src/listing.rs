@@ -91,7 +91,7 @@ impl State {
     }
 }
 
-fn of_nodes(Nodes { by_name, removed, last_incarnation: _ }: &Nodes) -> Vec<String> {
+fn of_nodes(Nodes { by_name, removed, .. }: &Nodes) -> Vec<String> {
     let listed =
         by_name.iter().map(|(name, node)| format!("node {name}{}", if node.draining { ": draining" } else { "" }));
     listed.chain(removed.iter().map(|name| format!("node {name}: removed"))).collect()

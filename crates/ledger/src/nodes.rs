@@ -122,6 +122,9 @@ pub struct Nodes {
     /// These names are never registered again, so that a removed node cannot come back unasked.
     pub(crate) removed: OrdSet<NodeName>,
     pub(crate) last_incarnation: Incarnation,
+    #[serde(deserialize_with = "crate::stored::added_since_0_6")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub(crate) versions: OrdMap<NodeName, String>,
 }
 
 impl Nodes {
@@ -131,6 +134,11 @@ impl Nodes {
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
         self.by_name.values()
+    }
+
+    /// The version of LedgerProof that a node last said it runs.
+    pub fn version(&self, name: &NodeName) -> Option<&str> {
+        self.versions.get(name).map(String::as_str)
     }
 
     pub fn is_removed(&self, name: &NodeName) -> bool {
@@ -187,6 +195,7 @@ impl Nodes {
 
     pub(crate) fn remove(&mut self, name: &NodeName) {
         self.by_name.remove(name);
+        self.versions.remove(name);
         self.removed.insert(name.clone());
     }
 }

@@ -236,6 +236,10 @@ impl State {
                 self.nodes.check_current(&node, incarnation)?;
                 self.nodes.get_mut(&node)?.health = health;
             }
+            Command::SetVersion { node, incarnation, version } => {
+                self.nodes.check_current(&node, incarnation)?;
+                self.nodes.versions.insert(node, version);
+            }
             Command::SetDraining { node, draining } => self.nodes.get_mut(&node)?.draining = draining,
             Command::SetCapacity { node, bytes, cache_bytes } => {
                 let store = self.nodes.get_mut(&node)?;

@@ -42,6 +42,7 @@ struct Current {
     unwritable: bool,
     has_failed_sync: bool,
     is_cut_from_leader: bool,
+    is_stopping: bool,
     problems: BTreeMap<String, String>,
     source: SourceState,
     complaints: BTreeSet<NodeName>,
@@ -85,6 +86,15 @@ impl Vitals {
 
     pub fn is_cut_from_leader(&self) -> bool {
         self.current.lock().is_cut_from_leader
+    }
+
+    /// Notes that the process is about to exit. It then takes neither the tip nor a range.
+    pub fn note_stopping(&self) {
+        self.current.lock().is_stopping = true;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.current.lock().is_stopping
     }
 
     /// Raises or clears the problem under `key`, for the cluster's status. Each new wording costs a ledger entry.

@@ -193,7 +193,7 @@ impl Demo {
         let own = vec![format!("http://127.0.0.1:{port}")];
         let (sources, signers) = if kind.is_corvid() { (own, Vec::new()) } else { (Vec::new(), own) };
         let nodes = (1..=nodes).map(node).collect();
-        let layout = Layout { dir: self.dir.clone(), sources, rpcs: self.rpcs.clone(), signers, nodes };
+        let layout = Layout { dir: self.dir.clone(), sources, rpcs: self.rpcs.clone(), signers, nodes, emit: None };
         let (funds_csv, backup) = (registries.funds.clone(), registries.into_backup(chain, kind)?);
         let cluster = ClusterFile { funds_csv, ..found(&layout, &self.archive, backup, "admin").await? };
         let (finality_rpcs, names_finality) = (self.finality_rpcs(), !self.finality_rpcs.is_empty());

@@ -17,6 +17,7 @@ use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as Status};
 use pgwire::messages::startup::ParameterStatus;
 use query::{Param, QueryError};
+use runtime::stopping::Open;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,25 +129,29 @@ impl Connection {
         }
     }
 
-    pub async fn run(mut self, reader: Reader) {
-        if let Err(error) = self.converse(reader).await {
+    pub async fn run(mut self, reader: Reader, mut open: Open) {
+        if let Err(error) = self.converse(reader, &mut open).await {
             self.portals.values_mut().for_each(|portal| portal.suspended.fail(&error));
             self.writer.close(error).await;
         }
     }
 
-    async fn converse(&mut self, mut reader: Reader) -> Result<()> {
+    async fn converse(&mut self, mut reader: Reader, open: &mut Open) -> Result<()> {
         self.writer.send(ParameterStatus::new("session_authorization".into(), self.backend.name.to_string()))?;
         self.ready().await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
-        let mut is_skipping = false;
+        let (mut is_skipping, mut awaits_ready) = (false, true);
         loop {
+            let is_idle = awaits_ready && self.transaction.status == Status::Idle;
             let frame = tokio::select! {
+                () = open.until_closing(), if is_idle => {
+                    return Err(Error::new("57P01", "unavailable", "this node is stopping: connect to another").fatal());
+                }
                 frame = reader.next(MAX_MESSAGE_BYTES) => frame?,
                 never = self.transaction.expire() => match never {},
             };
             // The client waits to hear that we are ready, even if the message is faulty.
-            let awaits_ready = matches!(frame.tag, b'Q' | b'S' | b'F');
+            awaits_ready = matches!(frame.tag, b'Q' | b'S' | b'F');
             is_skipping &= frame.tag != b'S';
             let outcome = match frame.decode() {
                 Ok(Request::Terminate) => return Ok(()),

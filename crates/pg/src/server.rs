@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use query::Engine;
 use query_log::QueryLog;
+use runtime::stopping::Open;
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub struct Config {
     pub query_log: Arc<QueryLog>,
     /// The sockets that it may have open.
     pub descriptors: usize,
+    pub open: Open,
 }
 
 pub struct Server {
@@ -62,7 +64,7 @@ pub struct Server {
 
 /// Serves until the future is dropped.
 pub async fn serve(
-    Config { ledger, engine, tls, query_log, descriptors }: Config,
+    Config { ledger, engine, tls, query_log, descriptors, open }: Config,
     listener: TcpListener,
 ) -> std::io::Result<()> {
     let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
@@ -74,9 +76,10 @@ pub async fn serve(
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
     let (runtime, listener) = (runtime.build()?, listener.into_std()?);
     let (_running, stopped) = oneshot::channel::<()>();
-    let accepting = runtime.spawn(server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4)));
+    let accepting = runtime.spawn(server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4), open));
     std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
-    accepting.await?
+    accepting.await??;
+    std::future::pending().await
 }
 
 /// After so long a silence the kernel probes a connection, and then at each interval, until so many probes are unanswered.
@@ -147,10 +150,19 @@ impl Drop for Backend {
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, listener: std::net::TcpListener, most_handshakes: usize) -> std::io::Result<()> {
+    async fn accept(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+        most_handshakes: usize,
+        mut open: Open,
+    ) -> std::io::Result<()> {
         let (listener, mut handshakes) = (TcpListener::from_std(listener)?, VecDeque::<oneshot::Sender<()>>::new());
         loop {
-            match listener.accept().await {
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted,
+                () = open.until_closing() => return Ok(()),
+            };
+            match accepted {
                 Ok((socket, _)) => {
                     handshakes.retain(|handshake| !handshake.is_closed());
                     if handshakes.len() >= most_handshakes {
@@ -158,7 +170,7 @@ impl Server {
                     }
                     let (handshake, displaced) = oneshot::channel();
                     handshakes.push_back(handshake);
-                    tokio::spawn(self.clone().attend(socket, displaced));
+                    tokio::spawn(self.clone().attend(socket, displaced, open.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a PostgreSQL connection");
@@ -168,13 +180,13 @@ impl Server {
         }
     }
 
-    async fn attend(self: Arc<Self>, socket: TcpStream, displaced: oneshot::Receiver<()>) {
+    async fn attend(self: Arc<Self>, socket: TcpStream, displaced: oneshot::Receiver<()>, open: Open) {
         let greeted = tokio::select! {
             greeted = self.greet(socket) => greeted,
             _ = displaced => None,
         };
         if let Some((connection, reader)) = greeted {
-            connection.run(reader).await;
+            connection.run(reader, open).await;
         }
     }
 

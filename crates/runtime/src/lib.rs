@@ -1,6 +1,7 @@
 //! What every command needs of its process: threads, signals, sockets and a log.
 
 pub mod logs;
+pub mod stopping;
 mod threads;
 
 pub use threads::{Pool, checked_cores, cores, lower_priority, most_cores};
@@ -27,21 +28,6 @@ pub fn block_on<T>(threads: usize, work: impl Future<Output = Result<T>>) -> Res
     result
 }
 
-/// A container's first process ignores every signal that it does not ask for. Later threads inherit the mask.
-fn exit_on_signals() -> Result<()> {
-    use nix::sys::signal::{SigSet, Signal};
-    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
-    signals.thread_block()?;
-    let wait = move || {
-        if let Ok(signal) = signals.wait() {
-            tracing::info!(%signal, "stopping");
-            logs::flush();
-            exit(128 + signal as i32);
-        }
-    };
-    Ok(net::supervisor::vital_thread("signals", wait)?)
-}
-
 /// Readies a process that serves: signals, its log, and room for many sockets.
 pub fn become_server() -> Result<()> {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
@@ -52,7 +38,7 @@ pub fn become_server() -> Result<()> {
     const LARGEST_KEPT_KIB: std::ffi::c_long = 256 << 10;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGEST_KEPT_KIB);
-    exit_on_signals()?;
+    stopping::take_signals()?;
     logs::start()?;
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
     Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)

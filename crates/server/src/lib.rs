@@ -12,5 +12,6 @@ mod rotation;
 mod sign_in;
 mod sql_breaks;
 mod sql_holdings;
+mod stopping;
 
 pub use node::Run;

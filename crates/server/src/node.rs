@@ -9,7 +9,7 @@ use holdings::Holdings;
 use ledger::Ledger;
 use net::{Credentials, Peers, Routes, supervisor};
 use query_log::QueryLog;
-use runtime::listen;
+use runtime::{listen, stopping::Closer};
 use setup::{Backup, Config, claim_data, lock, wrapping};
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -34,6 +34,8 @@ const HTTP_NICENESS: i32 = 4;
 /// The memory that docs/deployment.md allows: this for each worker core, and so many times one user's share.
 const WORKER_BYTES: usize = 1 << 30;
 const SHARES_ALLOWED: usize = 4;
+
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -141,17 +143,35 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
         tokio::spawn(supervisor::restarting("sign-in", move || crate::sign_in::renewal::run(node.clone())));
     }
     let service = crate::http::Service::new(node.clone(), config.info().roles.query);
-    let http = clients.spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?));
-    let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?);
+    let closer = Closer::default();
+    let http =
+        clients.spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?, closer.open()));
+    let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?, closer.open());
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;
         crate::abi_repair::run(&*node.ledger).await
     };
     tokio::select! {
-        served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
+        Err(error) = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => Err(error),
+        never = crate::stopping::stop_on_sigterm(&node.ledger, closer) => never,
+        never = report_version(&node.ledger) => never,
         refused = crate::archive_watch::watch(&node.archive, &node.ledger, config.info().roles.ledger) => refused,
         never = crate::disks::report(&node) => never,
         stopped = supervisor::watch(|problem| node.ledger.vitals().set_problem("tasks", problem)) => Err(stopped.into()),
+    }
+}
+
+/// It looks again and again, since a ledger that goes on from its record may have forgotten.
+async fn report_version(ledger: &Consensus) -> ! {
+    loop {
+        let (node, incarnation) = (ledger.vitals().node().clone(), ledger.vitals().incarnation());
+        let is_due = |nodes: &ledger::Nodes| {
+            nodes.get(&node).is_some_and(|it| it.incarnation == incarnation) && nodes.version(&node) != Some(VERSION)
+        };
+        if is_due(&ledger.view().nodes) {
+            ledger.submit(ledger::Command::SetVersion { node, incarnation, version: VERSION.into() }).await.ok();
+        }
+        tokio::time::sleep(ledger::HEARTBEAT_INTERVAL).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::node::Node;
 use anyhow::Result;
-use runtime::listen;
+use runtime::{listen, stopping::Open};
 use setup::Config;
 
 /// Listens at once, so that a port which is taken stops the node before it starts anything.
@@ -18,8 +18,9 @@ pub async fn serve(
     listener: Option<tokio::net::TcpListener>,
     tls: Option<rustls::ServerConfig>,
     descriptors: usize,
+    open: Open,
 ) -> Result<()> {
     let Some(listener) = listener else { return Ok(()) };
     let (ledger, engine, query_log) = (node.ledger.clone(), node.engine.clone(), node.query_log.clone());
-    Ok(pg::serve(pg::Config { ledger, engine, tls, query_log, descriptors }, listener).await?)
+    Ok(pg::serve(pg::Config { ledger, engine, tls, query_log, descriptors, open }, listener).await?)
 }

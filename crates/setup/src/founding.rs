@@ -4,7 +4,7 @@ use super::archiving::{self, Choice};
 use super::config::Role;
 use super::init::{plan, write_node};
 use super::wrapping::{self, WrappingKey};
-use super::{Backup, ClusterFile, Config, Directory, Layout, new_token};
+use super::{Backup, ClusterFile, Config, Directory, Layout, new_token, systemd};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Key, Location};
 use corvid::{B256, Chain, ChainKind};
@@ -27,6 +27,8 @@ pub struct Founding {
     configs: Vec<Config>,
     /// As seen from this process.
     location: Location,
+    /// Their names and texts.
+    units: Vec<(String, String)>,
 }
 
 /// A new cluster's first admin.
@@ -84,7 +86,9 @@ impl Founding {
         }
         let location = archive.settle(&dir, &configs)?;
         configs.iter_mut().for_each(|config| config.archive = Some(location.clone()));
-        Ok(Self { location: location.seen_from(&dir.join("")), dir, configs })
+        let unit = |config| Ok((systemd::file_name(config), systemd::unit(&dir, config)?));
+        let units = configs.iter().filter(|_| layout.emit.is_some()).map(unit).collect::<Result<_>>()?;
+        Ok(Self { location: location.seen_from(&dir.join("")), dir, configs, units })
     }
 
     pub fn cluster(&self) -> &str {
@@ -124,6 +128,7 @@ impl Founding {
         keys.wrapping.save(&dir.join(""))?;
         archiving::save_key(&keys.archive, &dir.join(""))?;
         self.configs.iter().try_for_each(|config| write_node(dir, &authority, config))?;
+        self.units.iter().try_for_each(|(name, text)| dir.write(name, text))?;
         Ok(ClusterFile {
             corvid: match &self.configs[0] {
                 config if config.signers.is_empty() => config.sources[0].clone(),

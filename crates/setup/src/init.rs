@@ -2,7 +2,7 @@
 
 use super::archiving::Choice;
 use super::config::Role;
-use super::{Backup, Config, Directory, NodeSpec, read};
+use super::{Backup, Config, Directory, NodeSpec, read, systemd};
 use anyhow::{Context, Result, ensure};
 use corvid::{B256, Chain, ChainKind, Height, Network, Span};
 use ethereum_rpc::signer::Signers;
@@ -29,6 +29,9 @@ pub struct Layout {
     /// By default it has every role, the ledger's on only three to six nodes, taken from the zones in turn
     #[arg(long = "node", value_name = "NODE", required = true)]
     pub nodes: Vec<NodeSpec>,
+    /// Also writes a file that runs each node as a service
+    #[arg(long)]
+    pub emit: Option<systemd::Emit>,
 }
 
 impl Layout {
@@ -117,6 +120,9 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     check(&configs)?;
     let archive = Choice { archive: Some(configs[0].archive_location()?.clone()) };
     config.archive = Some(archive.settle(dir, &configs)?);
+    if configs.iter().any(|other| dir.join(systemd::file_name(other)).exists()) {
+        dir.write(&systemd::file_name(&config), systemd::unit(dir, &config)?)?;
+    }
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
     cluster.nodes.push(dir.entry(&config, &cluster.user, &cluster.token)?);
     dir.write_cluster(&cluster)

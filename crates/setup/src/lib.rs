@@ -20,6 +20,7 @@ mod papers;
 mod pointer;
 mod predecessor;
 mod restore;
+mod systemd;
 pub mod wrapping;
 pub mod zones;
 
@@ -128,7 +129,7 @@ impl Setup {
                 if let Some(warning) = sizes.warning(&Vec::from_iter(dir.configs(&cluster)?.iter().map(Config::info))) {
                     eprintln!("warning: {warning}");
                 }
-                finish(&layout.dir, &cluster)
+                finish(&layout, &cluster)
             }
             Setup::Restore(restore) => runtime::block_on(1, restore.run()),
             Setup::AddNode { dir, node } => {
@@ -165,10 +166,16 @@ impl Setup {
 }
 
 /// The last step of `init` and `restore`.
-fn finish(dir: &Path, cluster: &ClusterFile) -> Result<()> {
+fn finish(Layout { dir, emit, .. }: &Layout, cluster: &ClusterFile) -> Result<()> {
     Directory::new(dir)?.write_cluster(cluster)?;
     println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
     println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
+    if emit.is_some() {
+        println!("  Or keep those paths and the program's, let the user `ledgerproof` own the files, put");
+        println!(
+            "  ledgerproof-NAME.service in /etc/systemd/system, and run `systemctl enable --now ledgerproof-NAME`."
+        );
+    }
     println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and both .key files secret.");
     Ok(())
 }

@@ -92,7 +92,7 @@ impl Restore {
             backup if self.rehearse => self.rehearse(&self.predecessor(backup)?).await?,
             backup => self.take_over(&self.predecessor(backup)?).await?,
         };
-        super::finish(&self.layout.dir, &cluster)
+        super::finish(&self.layout, &cluster)
     }
 
     async fn found_from(&self, mut backup: Backup) -> Result<ClusterFile> {

@@ -18,6 +18,7 @@ use crate::messages::{Answer, Ask};
 use crate::node::LocalNode;
 use crate::types::MemberInfo;
 use ledger::{NodeName, Revision};
+use openraft::async_runtime::WatchReceiver;
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,6 +47,15 @@ impl Consensus {
     /// The leader, if one has answered this node lately.
     pub fn leader(&self) -> Option<NodeName> {
         self.local.leader.current().map(|lead| lead.info.name)
+    }
+
+    /// Asks another voter to lead, if this node does.
+    pub async fn give_up_leading(&self) {
+        let Some(raft) = self.local.member().and_then(|member| member.raft.get().cloned()) else { return };
+        let metrics = raft.metrics().borrow_watched().clone();
+        if metrics.current_leader == Some(metrics.id) {
+            crate::raft::leader::hand_over(raft, metrics, "this leader is stopping").await;
+        }
     }
 
     /// Why this node will never confirm anything again, if that is so.

@@ -183,7 +183,11 @@ impl LocalNode {
                 leading.note_awaited(&metrics);
                 if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
                     awake_since = Instant::now();
-                    changes.spawn(hand_over(raft.clone(), metrics));
+                    changes.spawn(hand_over(
+                        raft.clone(),
+                        metrics,
+                        "most of the ledger's members cannot reach this leader",
+                    ));
                     continue;
                 }
                 if !is_current {
@@ -245,12 +249,12 @@ async fn resign(raft: &Raft, id: MemberId) {
 }
 
 /// Passes the leadership to the voter that answered last, if any still does.
-async fn hand_over(raft: Raft, metrics: Metrics) {
+pub async fn hand_over(raft: Raft, metrics: Metrics, cause: &str) {
     let acks = metrics.heartbeat.unwrap_or_default();
     let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
     let latest = others.filter_map(|id| Some(((*acks.get(&id)?)?.into_inner(), id))).max();
     if let Some((_, successor)) = latest.filter(|(at, _)| at.elapsed() < DEAF_AFTER / 2) {
-        tracing::warn!("most of the ledger's members cannot reach this leader, so it hands over");
+        tracing::warn!("{cause}, so it hands over");
         raft.trigger().transfer_leader(successor).await.ok();
     }
 }

@@ -25,6 +25,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a survey looks whether it has waited long enough.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+const NO_FOUNDER: &str = "its ledger member cannot start: no member at hand has a ledger, and the archive's record is empty. \
+    For a new cluster, stop a ledger node, replace its data folder with the folder NAME that `init` wrote beside NAME.toml, \
+    and start it again. If the cluster has run before, never use that folder again: check `archive`, or restore a backup";
+
 /// A member's standing, and the members that its log lists.
 type Answer = (Standing, Vec<MemberInfo>);
 
@@ -183,11 +187,10 @@ impl Surveyor {
                 "its ledger member is waiting for {}: the archive's record lacks part of the ledger, so every voter is needed",
                 list(absent)
             ),
-            Obstacle::Damage => {
-                "its ledger member cannot start: the archive's record is empty, damaged or cut short, and no \
+            Obstacle::Damage if matches!(&self.record, Some(Ok((end, _))) if end.last == 0) => NO_FOUNDER.into(),
+            Obstacle::Damage => "its ledger member cannot start: the archive's record is damaged or cut short, and no \
                 member at hand has all of it"
-                    .into()
-            }
+                .into(),
         })
     }
 }

@@ -144,7 +144,7 @@ fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes
         let health = Health { up, writable, problems, source: SourceState::Unknown };
         Node { info, incarnation, health, draining, slot: None, capacity_bytes: None, cache_bytes: None }
     };
-    let mut nodes = Nodes { by_name: Default::default(), removed, last_incarnation };
+    let mut nodes = Nodes { removed, last_incarnation, ..Nodes::default() };
     by_name.into_iter().for_each(|(_, old)| nodes.insert(node(old)));
     nodes
 }

@@ -27,6 +27,7 @@ mod query_log;
 mod query_log_faults;
 mod recovery;
 mod registries;
+mod routine;
 mod sources;
 mod standards;
 mod status;

@@ -45,8 +45,9 @@ async fn session_beside(held_bytes: usize, messages: &[Vec<u8>]) -> String {
     let engine = Engine::start(limits, ledger.clone(), store, peers, &mut net::Routes::default()).unwrap();
     let _held = engine.memory("admin").hold(held_bytes);
     let config: Config = format!("postgresql://admin:token@{address}").parse().unwrap();
+    let open = runtime::stopping::Closer::default().open();
     tokio::select! {
-        ended = pg::serve(pg::Config { ledger, engine, tls: None, query_log, descriptors: 100 }, listener) => {
+        ended = pg::serve(pg::Config { ledger, engine, tls: None, query_log, descriptors: 100, open }, listener) => {
             panic!("the server ended: {ended:?}")
         }
         words = transcript(&config, messages) => words.unwrap(),

@@ -7,6 +7,7 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
+use runtime::stopping::Open;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,12 +112,13 @@ impl Drop for InUse {
     }
 }
 
-/// Keeps at most `most` connections. It never returns.
+/// Keeps at most `most` connections. It returns when it is told to close, and each connection then finishes its requests.
 pub async fn serve(
     service: Arc<Service>,
     listener: TcpListener,
     tls: Option<rustls::ServerConfig>,
     most: usize,
+    mut serving: Open,
 ) -> anyhow::Result<()> {
     let tls = tls.map(|tls| RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))));
     let open = Arc::new(Mutex::new(HashMap::new()));
@@ -127,7 +129,11 @@ pub async fn serve(
         if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
             tokio::task::yield_now().await;
         }
-        let socket = match listener.accept().await {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            () = serving.until_closing() => return Ok(()),
+        };
+        let socket = match accepted {
             Ok((socket, _)) => socket,
             Err(error) => {
                 tracing::warn!(%error, "could not accept an HTTP connection");
@@ -141,10 +147,10 @@ pub async fn serve(
         let connection = Connection::new();
         number += 1;
         open.lock().insert(number, connection.clone());
-        let (open, service, tls) = (open.clone(), service.clone(), tls.clone());
+        let (open, service, tls, serving) = (open.clone(), service.clone(), tls.clone(), serving.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = attend(socket, tls, service, connection.clone()) => {}
+                _ = attend(socket, tls, service, connection.clone(), serving) => {}
                 () = connection.evicted.notified() => {}
                 () = connection.expire() => {}
             }
@@ -183,11 +189,12 @@ async fn attend(
     tls: Option<RustlsAcceptor>,
     service: Arc<Service>,
     connection: Arc<Connection>,
+    mut serving: Open,
 ) -> Result<(), Failure> {
     socket.set_nodelay(true)?;
     match tls {
-        Some(tls) => converse(tls.accept(socket, ()).await?.0, service, connection).await,
-        None => converse(socket, service, connection).await,
+        Some(tls) => converse(tls.accept(socket, ()).await?.0, service, connection, &mut serving).await,
+        None => converse(socket, service, connection, &mut serving).await,
     }
 }
 
@@ -195,6 +202,7 @@ async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     service: Arc<Service>,
     connection: Arc<Connection>,
+    serving: &mut Open,
 ) -> Result<(), Failure> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
@@ -203,7 +211,16 @@ async fn converse(
         connection.touch();
         service.call(request, &connection)
     });
-    flushed_after(socket, |socket| builder.serve_connection(TokioIo::new(socket), answer)).await
+    flushed_after(socket, |socket| async move {
+        let mut conversation = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), answer));
+        tokio::select! {
+            biased;
+            ending = &mut conversation => return ending,
+            () = serving.until_closing() => conversation.as_mut().graceful_shutdown(),
+        }
+        conversation.await
+    })
+    .await
 }
 
 #[cfg(test)]

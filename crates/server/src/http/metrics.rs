@@ -4,7 +4,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::request::Caller;
 use super::status::{self, observer};
-use crate::node::Node;
+use crate::node::{Node, VERSION};
 use api::status::Status;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
@@ -16,6 +16,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -88,6 +89,14 @@ async fn metrics(
     }
     if let Some(status) = status {
         register_status(&mut registry, &status);
+        let build = Info::new([("node", status.node.clone()), ("version", VERSION.to_owned())]);
+        registry.register("build", "This node's name, and its version of LedgerProof", build);
+        let allowed = ConstGauge::new(node.ledger.view().chain_kind.oldest_watermark_seconds(status.chain_id));
+        registry.register(
+            "watermark_allowed_age_seconds",
+            "The age that W stays under while its chain is healthy",
+            allowed,
+        );
         register_traffic(&mut registry, node.store.archive_traffic());
         registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
     }

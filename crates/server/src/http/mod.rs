@@ -44,6 +44,7 @@ use crate::node::Node;
 use api::{LEDGER_REVISION, MAX_BODY_BYTES, MAX_TABLE_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::{HeaderValue, Version, header::CONNECTION};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
@@ -94,12 +95,16 @@ impl Service {
         request.extensions_mut().insert(connection.clone());
         let (client, hang_up) = tokio::sync::watch::channel(());
         request.extensions_mut().insert(body::HangUp(hang_up));
+        // Its client would otherwise send the next request just as the connection is closed.
+        let is_last = self.node.ledger.vitals().is_stopping() && request.version() <= Version::HTTP_11;
         let (mut router, mut task) = (self.router.clone(), JoinSet::new());
         // Dropping the set stops the handler, as when its client hangs up.
         task.spawn_on(async move { tower_service::Service::call(&mut router, request).await }, &self.runtime);
         Either::Right(async move {
             let _client = client;
-            task.join_next().await.expect("it was spawned").map(|Ok(response)| response)
+            let Ok(mut response) = task.join_next().await.expect("it was spawned")?;
+            response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
+            Ok(response)
         })
     }
 }
@@ -143,8 +148,10 @@ async fn health() -> &'static str {
 }
 
 /// Whether the node can confirm W and log a question, and has had its vote and its copies back since it started.
+/// It fails from SIGTERM on.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String), ApiError))]
 async fn readiness(State(node): App) -> Result<&'static str> {
+    check_staying(&node)?;
     let (view, vitals) = (request::founded(node.ledger.confirmed_view().await?)?, node.ledger.vitals());
     if view.nodes.is_removed(vitals.node()) {
         return Err(ApiError::unavailable("this node has been removed from the cluster: stop it"));
@@ -168,4 +175,8 @@ async fn readiness(State(node): App) -> Result<&'static str> {
         return Err(ApiError::unavailable("the query log has not noted this node's start yet"));
     }
     Ok("ready\n")
+}
+
+fn check_staying(node: &Node) -> Result<()> {
+    if node.ledger.vitals().is_stopping() { Err(ApiError::unavailable("this node is stopping")) } else { Ok(()) }
 }

@@ -184,6 +184,7 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
             name: info.name.to_string(),
             address: info.address.clone(),
             zone: info.zone.clone(),
+            version: view.nodes.version(&info.name).map(String::from),
             roles: roles.iter().filter(|(_, has)| *has).map(|(name, _)| name.to_string()).collect(),
             up: node.health.up,
             writable: node.health.writable,

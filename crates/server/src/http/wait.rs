@@ -65,6 +65,8 @@ async fn wait(
                 refusal.message.extend(stalled(&node, &node.ledger.view()).map(|why| format!(". W is stalled: {why}")));
                 return Err(refusal);
             }
+            // It could outlast the node, and another can take it up where it is.
+            super::check_staying(&node)?;
             tokio::time::sleep(INTERVAL).await;
         }
         caller = Caller::identify(node.ledger.confirmed_view().await?, &headers)?;
