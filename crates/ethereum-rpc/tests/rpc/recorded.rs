@@ -43,11 +43,19 @@ fn number(object: &Value) -> u64 {
     serde_json::from_value::<U64>(object["number"].clone()).unwrap().to()
 }
 
-async fn fetch((block, receipts): (Value, Value)) -> Result<Block, Flaw> {
+async fn fetch(served: (Value, Value)) -> Result<Block, Flaw> {
+    fetch_of(1, served).await
+}
+
+async fn fetch_of(chain_id: u64, (block, receipts): (Value, Value)) -> Result<Block, Flaw> {
     let span = Span::single(number(&block));
-    let url =
-        endpoint(move |method, _| if method == "eth_getBlockReceipts" { &receipts } else { &block }.clone()).await;
-    Client::new(url).blocks(span, Network::of(1)).await.unwrap().remove(0).map_err(|unreadable| unreadable.flaw)
+    let result = move |method: &str, _: &Value| match method {
+        "eth_getBlockReceipts" => receipts.clone(),
+        "eth_getBlockByNumber" => block.clone(),
+        _ => Value::Null,
+    };
+    let url = endpoint(result).await;
+    Client::new(url).blocks(span, Network::of(chain_id)).await.unwrap().remove(0).map_err(|unreadable| unreadable.flaw)
 }
 
 fn seal(block: &Block) -> Result<segment::Sealed, SealError> {
@@ -151,4 +159,19 @@ async fn geths_replies_of_every_fork_are_read() {
         }
     }
     assert_eq!(read, (9, 3));
+}
+
+#[tokio::test]
+#[ignore = "needs ETHEREUM_DATA"]
+async fn the_blocks_of_base_and_bnb_chain_pass_through_sealing_and_back() {
+    for file in [files("other-chains/base"), files("other-chains/bnb")].concat() {
+        let file: Value = serde_json::from_str(&file).unwrap();
+        let served = (file["block"].clone(), file["receipts"].clone());
+        let block = fetch_of(file["chain_id"].as_u64().unwrap(), served).await.unwrap();
+        let logs = file["receipts"].as_array().unwrap().iter().map(|it| it["logs"].as_array().unwrap().len() as u64);
+        let sealed = seal(&block).unwrap();
+        assert_eq!(sealed.summary.stored_events, logs.sum::<u64>());
+        let unsealed = segment::unseal(&sealed.summary, &sealed.records, &sealed.events, &Default::default());
+        assert!(unsealed.unwrap().0 == [block.verify().unwrap()]);
+    }
 }

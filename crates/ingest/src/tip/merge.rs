@@ -31,7 +31,15 @@ impl Owner {
         }
         drop(reading);
         drop(view);
-        self.rewrite(Vec::from_iter((segments > 1).then_some(run))).await
+        if segments < 2 {
+            return Ok(false);
+        }
+        let span = run.span();
+        let has_merged = self.rewrite(vec![run]).await?;
+        if has_merged {
+            tracing::info!("the unsettled blocks from {} to {} were merged", span.start, span.last());
+        }
+        Ok(has_merged)
     }
 }
 

@@ -51,6 +51,11 @@ impl World {
         Ok(serde_json::from_slice(&std::fs::read(self.site.dir.join(name))?)?)
     }
 
+    fn logs(&self) -> Result<String> {
+        let files = self.site.dir.join("demo/logs").read_dir()?.flatten().map(|file| file.path());
+        Ok(files.chain([self.site.log("demo")]).map(std::fs::read_to_string).collect::<Result<_, _>>()?)
+    }
+
     /// Runs a command line, which must end with `status` and print `expected`. `KEYS` stands for both keys' options.
     fn says(&self, status: i32, line: &str, expected: &str) -> Result<()> {
         let cluster = self.read("demo/cluster.json")?;
@@ -224,8 +229,7 @@ async fn false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes()
     client.certified(319).await?;
     shows(&client, &format!("/v1/holdings?wallet={}", wallet(1)), r#""amount":"25""#).await?;
     let names_faults = || async {
-        let files = world.site.dir.join("demo/logs").read_dir()?.flatten().map(|file| file.path());
-        let logs = files.chain([world.site.log("demo")]).map(std::fs::read_to_string).collect::<Result<String, _>>()?;
+        let logs = world.logs()?;
         assert!(!logs.contains(SECRET), "{logs}");
         let is_named = |fault| logs.contains(&format!("block 2 in which event 0 of transaction 1 was {fault}"));
         require(["missing", "repeated", "altered"].into_iter().all(is_named), &logs)

@@ -84,10 +84,8 @@ async fn provisional_answers_reach_a_tip_that_is_far_above_finality() -> Result<
     }
     world.anvil.mine_to(900, 1).await?;
     reaches(&client, 900).await?;
-    let is_merged = || async {
-        let status = client.status().await?;
-        require(status.segments <= 901u64.div_ceil(64) + 4, format!("{} segments", status.segments))
-    };
+    let is_merged =
+        || async { require(world.logs()?.contains("blocks from 640 to 703 were merged"), "it is not logged") };
     until("the merge", is_merged).await?;
     shows(&client, &provisional, r#""amount":"1005""#).await?;
 

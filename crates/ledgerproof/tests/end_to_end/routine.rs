@@ -115,7 +115,7 @@ fn the_units_that_init_writes_pass_systemds_check() -> Result<()> {
         );
         run(Command::new(env!("CARGO_BIN_EXE_ledgerproof")).args(line.split(' ')).arg(scratch.path().join(name)))
     };
-    assert!(init("a\nExecStartPre=b").is_err_and(|error| error.to_string().contains("a systemd unit cannot name")));
+    assert!(init("a\nExecStartPre=b").is_err_and(|error| format!("{error:#}").contains("a systemd unit cannot name")));
     init("100% of $HOME")?;
     let dir = scratch.path().join("100% of $HOME");
     run(Command::new(env!("CARGO_BIN_EXE_ledgerproof")).args(["add-node", "d=127.0.0.1:7410", "--dir"]).arg(&dir))?;
