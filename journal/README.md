@@ -14,6 +14,7 @@ found it, its cause, the fix and the wrong guesses.
 - [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
 - [ethereum](ethereum.md): one seam for two chains, what vouches for each stored value, and the finality signer
 - [known-chains](known-chains.md): which chains are taken, and why the warning is derived from the chain's ID
+- [base-and-bnb](base-and-bnb.md): deposits in three forms, and a tip that is thousands of blocks above finality
 - [minted-items](minted-items.md): flows of items, and keeping the chains of earlier profiles
 
 ## The ledger
@@ -21,6 +22,7 @@ found it, its cause, the fix and the wrong guesses.
 - [ledger-core](ledger-core.md): leases, commits and W as a pure state machine
 - [stored-formats](stored-formats.md): upgrading a replicated log, funds as changes, and digests of versions
 - [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
+- [routine-stops](routine-stops.md): what SIGTERM does, why empty volumes found no cluster, and alerts for each chain
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
 - [record](record.md): why the record is the ledger's own log, why each start is a new Raft member, the model, and the costs. It reverses the two above

@@ -32,5 +32,4 @@ replay as it was made. So a certificate names the address in `coin_logs` where i
 
 ## Types of receipt
 
-All rows have the types 0 to 4 today, which are all that the parser reads. The row is checked after parsing all the same. 0x7e has one meaning on OP Stack chains and another on Scroll, so once
-the parser reads it for one, an unknown chain must still stop at it.
+0x7e has one meaning on OP Stack chains and another on Scroll. The parser reads it [for Base](base-and-bnb.md), so each row lists its types, and an unknown chain still stops at it.
