@@ -9,8 +9,13 @@
 **Fix.** [Refusals in a row slow the calls](../../docs/internals/ethereum.md#refusals), whatever they say. Slowing for every single one was rejected by arithmetic: an endpoint that fails one request
 in seven by chance would sink to a request a second. With two in a row, that takes one in three. A plain call tells a limit from a call that always fails. `eth_chainId` would be cheaper, but gateways answer it for free.
 
-With the limit as an unknown code, as a result's text and in an error's `data`, 256 blocks took 62, 74 and 44 s, with 272 to 662 calls refused. With the known code -32005 they took 44 to 68 s in four runs before the change.
-CONTROL
+| The limit comes as | Seconds for 256 blocks before, in a release build | After, in a debug build | Calls refused after |
+|---|---|---|---|
+| An unknown code | None in 90 | 62, 65 and 86 | 568 to 697 |
+| A result's text; an error's `data` | Not run again | 74; 44 | 662; 272 |
+| The known code -32005 | 44, 55, 63 and 68 | 47, 63, 76, and once none in 90 | 361 to 1,070 |
+
+All ran on a busy machine. The run that failed shared four cores with two other jobs, and its cause was not found.
 
 **Cost.** An endpoint that has answered before and now fails every call is given up on after 10 s, where it took 0.3 s. A call that always fails takes about 1 s.
 The nodes still use only about half of such an allowance, since each slows down by itself and overshoots.
