@@ -1,7 +1,9 @@
 """A package: a folder whose signed manifest lists every other file in it."""
 
+import csv
 import hashlib
 import sys
+from collections import Counter
 from pathlib import Path
 
 from .basics import Json, Rejected, raw, require, sha256
@@ -99,3 +101,13 @@ def verify_package(folder: Path, keys: Keys) -> list[Json]:
         except Rejected as reason:
             raise Rejected(f"{entry['name']}: {reason}") from reason
     return documents
+
+
+def warning_of_breaks(folder: Path) -> str:
+    """Counts those that are not cleared, in a folder that has been checked."""
+    if not (folder / "breaks.csv").is_file():
+        return ""
+    with (folder / "breaks.csv").open(encoding="utf-8", newline="") as table:
+        counts = Counter(row.get("state") for row in csv.DictReader(table))
+    named = [f"{count} {ascii(state)[1:-1].replace('_', ' ')}" for state, count in counts.items() if state != "cleared"]
+    return f"  WARNING: breaks.csv has breaks: {', '.join(sorted(named))}.\n" if named else ""

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 const SHOWN_COLUMNS: &str = "id state period run_block fund token token_id symbol wallet kind date tx_hash whole_difference difference \
     explained_by approved_by note";
 const HISTORY_COLUMNS: &str = "time step by period run_block state books chain difference note events file_names";
-const REGISTER_COLUMNS: &str = "register runs open explained approved cleared";
+const REGISTER_COLUMNS: &str = "register runs open explained approved set_aside cleared";
 
 #[derive(clap::Subcommand)]
 pub enum Breaks {
@@ -27,7 +27,7 @@ pub enum Breaks {
         /// Only those that nobody has explained
         #[arg(long, requires = "register", conflicts_with = "state")]
         open: bool,
-        #[arg(long, requires = "register", value_parser = ["open", "explained", "approved", "cleared"])]
+        #[arg(long, requires = "register", value_parser = ["open", "explained", "approved", "set_aside", "superseded", "cleared"])]
         state: Option<String>,
         /// Only those that the last run added or reopened, or the last run of --fund. It exits 1 if there are any
         #[arg(long, requires = "register")]
@@ -57,7 +57,8 @@ pub enum Breaks {
     Approve(Target),
     /// Writes out a file that was attached to a break
     Fetch {
-        id: String,
+        #[command(flatten)]
+        named: Named,
         /// Its name, or its SHA-256
         name: String,
         /// It must not exist
@@ -144,8 +145,10 @@ impl Breaks {
                 target.add(&client, format, "explanation", body).await?;
             }
             Self::Approve(target) => target.add(&client, format, "approval", String::new()).await?,
-            Self::Fetch { id, name, out } => {
-                let file = client.bytes(&Call::new(Method::GET, &["breaks", &id, "files", &name])).await?;
+            Self::Fetch { named: Named { id, period }, name, out } => {
+                let file = client
+                    .bytes(&Call::new(Method::GET, &["breaks", &id, "files", &name]).with("period", period))
+                    .await?;
                 let written = std::fs::File::create_new(&out).and_then(|mut out| out.write_all(&file));
                 written.with_context(|| format!("cannot write {}", out.display()))?;
             }

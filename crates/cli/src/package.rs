@@ -5,11 +5,11 @@ use super::client::{Call, read_upload};
 use super::download::download;
 use super::verify::{Failure, read_limited};
 use anyhow::{Context, Result, anyhow, ensure};
-use evidence::package::{MANIFEST, is_file_name};
+use evidence::package::{BREAKS_TABLE, MANIFEST, is_file_name};
 use evidence::{Claim, Keys, Rejection, Signed, Verdict};
 use rayon::prelude::*;
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -70,10 +70,31 @@ pub async fn fetch(options: &Options, call: &Call, out: &Path) -> Result<(Verdic
         Failure::Error(error) => error,
     })?;
     keys.cluster.retain(|key| files.iter().any(|(_, file)| file.document().cluster_key == *key));
+    let of_breaks = warning_of_breaks(&folder)?;
     fs::rename(folder, absolute).with_context(cannot_write)?;
     let (_, manifest) = files.remove(0);
     let certificates = Vec::from_iter(files.iter().map(|(_, file)| file.verdict(None)));
-    Ok((manifest.verdict(None).of_package(&certificates, false), manifest, keys))
+    let mut verdict = manifest.verdict(None).of_package(&certificates, false);
+    verdict.warnings.extend(of_breaks);
+    Ok((verdict, manifest, keys))
+}
+
+/// Counts those that are not cleared, in a folder that has been checked.
+pub fn warning_of_breaks(folder: &Path) -> Result<Option<String>> {
+    #[derive(serde::Deserialize)]
+    struct Row {
+        state: String,
+    }
+    let (path, mut counts) = (folder.join(BREAKS_TABLE), BTreeMap::<_, u64>::new());
+    if path.exists() {
+        for row in csv::Reader::from_path(&path)?.deserialize::<Row>() {
+            *counts.entry(row.with_context(|| format!("cannot read {}", path.display()))?.state).or_default() += 1;
+        }
+    }
+    counts.remove("cleared");
+    let counts =
+        Vec::from_iter(counts.iter().map(|(state, count)| format!("{count} {}", api::inert(state).replace('_', " "))));
+    Ok((!counts.is_empty()).then(|| format!("{BREAKS_TABLE} has breaks: {}.", counts.join(", "))))
 }
 
 fn unpack(zip: File, folder: &Path) -> Result<()> {

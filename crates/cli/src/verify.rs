@@ -90,7 +90,8 @@ impl Verify {
                 let file = evidence::verify(&read_limited(path)?, &keys).map_err(|reason| Failure::of(path, reason))?;
                 found.push((path.clone(), file));
             }
-            places.push((start..found.len(), path.is_dir()));
+            let of_breaks = if path.is_dir() { package::warning_of_breaks(path)? } else { None };
+            places.push((start..found.len(), path.is_dir(), of_breaks));
         }
         let (paths, files): (Vec<_>, Vec<_>) = found.into_iter().unzip();
         evidence::check_no_conflict(&files).map_err(|Conflict { files, reason }| {
@@ -101,13 +102,14 @@ impl Verify {
         let log = (self.one_log || files.len() > 1).then_some(log);
         let replayed = self.replay(&paths, &files).await?;
         let discontinuities = evidence::discontinuities(&files);
-        let verdicts = Vec::from_iter(places.into_iter().map(|(own, is_package)| {
+        let verdicts = Vec::from_iter(places.into_iter().map(|(own, is_package, of_breaks)| {
             let mut verdicts = Vec::from_iter(own.clone().map(|nth| files[nth].verdict(replayed.get(&nth))));
             let mut first = verdicts.remove(0);
             if is_package && let evidence::Claim::Package(_, manifest) = files[own.start].claim() {
                 first = first.of_package(&verdicts, self.replay.is_some());
                 first.warnings.extend(manifest.unchecked_starts(&files[own.start + 1..own.end]));
             }
+            first.warnings.extend(of_breaks);
             first.warnings.extend(discontinuities.iter().filter(|(nth, _)| own.contains(nth)).map(|it| it.1.clone()));
             first
         }));

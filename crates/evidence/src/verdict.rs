@@ -1,6 +1,6 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
-use crate::package::{Manifest, OPENINGS_TABLE};
+use crate::package::{BREAKS_TABLE, Manifest, OPENINGS_TABLE};
 use crate::transactions::words;
 use crate::{Answer, Bound, Claim, Dispute, Extension, Replayed, Report, RuledToken, Signed, Unexplained, superseded};
 use corvid::{B256, ChainKind, Height, Millis};
@@ -131,9 +131,7 @@ impl Signed {
             }
             Claim::Package(bound, manifest) => {
                 let Manifest { period, prepared_by, files, .. } = manifest;
-                let by = prepared_by
-                    .as_ref()
-                    .map_or(String::new(), |name| format!(", by a user who gave the name {name:?}"));
+                let by = prepared_by.as_ref().map_or(String::new(), |name| format!(", with {name:?} as its preparer"));
                 attested.push(format!(
                     "The period was closed at {}, and the package was made at {}{by}.",
                     time(manifest.closed_ms),
@@ -141,6 +139,9 @@ impl Signed {
                 ));
                 attested.extend(manifest.from_block.map(|first| format!("The period starts at block {first}.")));
                 attested.push("The index shows what the certificates say. Only they are evidence.".into());
+                if files.iter().any(|it| it.name == BREAKS_TABLE) {
+                    attested.push(format!("The breaks in {BREAKS_TABLE}, and who explained and approved each."));
+                }
                 let count = files.iter().filter(|entry| entry.is_certificate()).count();
                 format!(
                     "Package of the period {period:?} (certificates: {count}) at block {} ({})",

@@ -230,7 +230,7 @@ interface SavedRun {
   saved_at: string;
 }
 
-type BreakState = "open" | "explained" | "approved" | "cleared";
+type BreakState = "open" | "explained" | "approved" | "set_aside" | "superseded" | "cleared";
 
 type Register = Record<BreakState, number> & { register: string; last_run: SavedRun };
 
@@ -314,7 +314,7 @@ type Reconciled<Row> = Answer & {
   materiality?: Materiality;
   named_wallets?: { funds: string[]; summed?: boolean };
   not_in_books: string[];
-  saved?: SavedRun & { added: number; reopened: number; cleared: number };
+  saved?: SavedRun & { added: number; reopened: number; cleared: number; set_aside: number };
   shared_wallets: SharedWallet[];
 };
 type Reconciliation = Reconciled<Break>;

@@ -1,14 +1,14 @@
 //! Entries as they are stored: a line of JSON each. They are kept for good, so a field is only ever added, with a default.
 
-use crate::{Result, require};
+use crate::{Result, State, require};
 use api::MAX_ATTACHED_BYTES;
 use corvid::{Address, B256, Height, Millis, TokenId};
 use jiff::Timestamp;
 use ledger::PeriodName;
 use ledger::workpapers::Topics;
-use reconciliation::{Amount, Money, Policy};
+use reconciliation::{Amount, Money, Policy, transactions::Netting};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 /// Of one explanation.
@@ -49,7 +49,10 @@ pub enum Outcome {
     Opened(Finding),
     /// It goes on as it stands in the run that is this entry.
     Kept(u64, Finding),
+    /// The same under a new version, since a sign-off would now reach another package than before.
+    Moved(u64, Finding),
     Cleared,
+    SetAside,
     /// It lies outside what was compared, and stays with the run before.
     Passed,
 }
@@ -132,6 +135,36 @@ pub struct Terms {
     pub books_sha256: B256,
     /// Unless the comparison was exact.
     pub policy: Option<Policy>,
+    pub method: Method,
+    /// How many differences of each fund the policy has set aside.
+    pub set_aside: BTreeMap<String, u64>,
+    /// The register's earlier breaks that are among those.
+    pub breaks_set_aside: BTreeSet<BreakId>,
+    /// Whether the small differences together reach the threshold. They are then saved as breaks.
+    pub is_material_in_aggregate: bool,
+}
+
+/// The choices that decide which differences can show at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Method {
+    pub by_wallet: bool,
+    /// The rest is of transactions.
+    pub window_days: Option<u16>,
+    pub zone: Option<String>,
+    pub netting: Option<Netting>,
+}
+
+impl Terms {
+    /// What has become of a break that a run under `earlier` found, and this one does not.
+    ///
+    /// It is cleared only if the books or the chain have changed, and nothing in the comparison could hide it.
+    pub(crate) fn fate_of(&self, id: BreakId, earlier: &Self) -> State {
+        let rounding = |it: &Self| it.policy.as_ref().and_then(|policy| Some((policy.places?, policy.truncated)));
+        let is_hidden = (self.books_sha256, self.basis) == (earlier.books_sha256, earlier.basis)
+            || (&self.method, rounding(self)) != (&earlier.method, rounding(earlier))
+            || self.breaks_set_aside.contains(&id);
+        if is_hidden { State::SetAside } else { State::Cleared }
+    }
 }
 
 /// A break as one run found it. Its fields are those of the reconciliation's reply.

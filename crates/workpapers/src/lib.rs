@@ -15,7 +15,7 @@ mod standing;
 #[cfg(test)]
 mod tests;
 
-pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Terms};
+pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Method, Terms};
 pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, Schedule};
 pub use log::{ClosedPeriods, Request, Workpapers};
 pub use registers::{Closed, Reader, Registers, Saved};

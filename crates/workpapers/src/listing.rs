@@ -1,14 +1,17 @@
 //! The registers as they are shown.
 
 use crate::registers::{Register, Seen, key};
+use crate::run::Subject;
 use crate::standing::{Run, Step};
-use crate::{Attachment, Basis, BreakId, Closed, Compared, Error, EventId, Finding, Reader, Result, Saved, State};
+use crate::{
+    Attachment, Basis, BreakId, Closed, Compared, Error, EventId, Finding, Method, Reader, Result, Saved, State,
+};
 use corvid::{B256, Height};
 use jiff::Timestamp;
 use ledger::PeriodName;
 use reconciliation::Policy;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, str::FromStr};
 
 #[derive(Clone, Debug, Serialize)]
@@ -58,6 +61,9 @@ pub struct RunRow {
     pub period: Option<PeriodName>,
     pub books_sha256: B256,
     pub policy: Option<Policy>,
+    #[serde(flatten)]
+    pub method: Method,
+    pub material_in_aggregate: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -68,6 +74,7 @@ pub struct RegisterRow {
     pub open: u64,
     pub explained: u64,
     pub approved: u64,
+    pub set_aside: u64,
     pub cleared: u64,
 }
 
@@ -114,7 +121,7 @@ pub struct Page {
 /// A break as one entry left it.
 #[derive(Debug, Serialize)]
 pub struct History {
-    /// `found`, `cleared`, `explained` or `approved`.
+    /// `found`, `cleared`, `set_aside`, `explained` or `approved`.
     pub step: &'static str,
     pub by: String,
     pub time: Timestamp,
@@ -132,12 +139,17 @@ pub struct InPeriod {
 /// The runs that have compared just one period, and their breaks.
 #[derive(Debug, Default)]
 pub struct Schedule {
-    pub runs: Vec<RunRow>,
+    /// Oldest first. Each has the chosen funds that it compared, and how many of their differences it set aside.
+    pub runs: Vec<(RunRow, Vec<String>, u64)>,
     pub breaks: Vec<Row>,
-    /// The funds that no such run has compared.
-    pub left_out: Vec<String>,
+    /// The SHA-256 of the books in each fund's last run of each kind.
+    pub books: BTreeMap<(Compared, String), B256>,
     /// The first and the last entry of each lost file that may have been about it, and was given up.
     pub given_up: Vec<(u64, u64)>,
+}
+
+fn subject<'a>(seen: &'a Seen) -> Subject<'a> {
+    Subject::of(seen.series.compared, &seen.standing.finding)
 }
 
 impl<'a> Reader<'a> {
@@ -180,6 +192,8 @@ impl<'a> Reader<'a> {
             period: self.period_of(run),
             books_sha256: terms.books_sha256,
             policy: terms.policy.clone(),
+            method: terms.method.clone(),
+            material_in_aggregate: terms.is_material_in_aggregate,
         }
     }
 
@@ -199,11 +213,20 @@ impl<'a> Reader<'a> {
     pub fn registers(&self) -> Result<Vec<RegisterRow>> {
         self.check_funds(None)?;
         let row = |register: &'a Register| {
-            let (last_run, mut counts) = (self.run_row(self.runs(register).next_back()?), [0; 4]);
+            let (last_run, mut counts) = (self.run_row(self.runs(register).next_back()?), [0; State::ALL.len()]);
             let breaks = register.breaks.iter().filter_map(|&id| self.visible(id, None));
             breaks.for_each(|it| counts[it.standing.state() as usize] += 1);
-            let ([open, explained, approved, cleared], runs) = (counts, self.runs(register).count());
-            Some(RegisterRow { register: last_run.register, runs, last_run, open, explained, approved, cleared })
+            let ([open, explained, approved, set_aside, _, cleared], runs) = (counts, self.runs(register).count());
+            Some(RegisterRow {
+                register: last_run.register,
+                runs,
+                last_run,
+                open,
+                explained,
+                approved,
+                set_aside,
+                cleared,
+            })
         };
         Ok(self.registers.by_name.values().filter_map(row).collect())
     }
@@ -227,7 +250,7 @@ impl<'a> Reader<'a> {
         };
         let is_wanted = |Seen { standing, series, .. }: &Seen| {
             filter.state.is_none_or(|state| standing.state() == state)
-                && (!filter.is_new || (standing.opened.entry == last_run.origin.entry && !standing.is_cleared))
+                && (!filter.is_new || (standing.opened.entry == last_run.origin.entry && standing.gone.is_none()))
                 && filter.fund.is_none_or(|fund| series.fund == fund)
         };
         let start = register.breaks.partition_point(|&id| cursor.is_some_and(|it| id <= it.last));
@@ -245,10 +268,25 @@ impl<'a> Reader<'a> {
         period: Option<PeriodName>,
     ) -> Result<impl Iterator<Item = Row>> {
         self.check_funds(funds)?;
-        let period = period.map(|it| self.period(it)).transpose()?;
+        Ok(self.rows_of(funds, period.map(|it| self.period(it)).transpose()?))
+    }
+
+    fn rows_of(self, funds: Option<&'a BTreeSet<String>>, period: Option<&'a Closed>) -> impl Iterator<Item = Row> {
         let seen = self.registers.breaks.keys().filter_map(move |&id| self.visible(id, period));
         let chosen = seen.filter(move |it| funds.is_none_or(|funds| funds.contains(&it.series.fund)));
-        Ok(chosen.map(move |it| self.row_of(it, period)))
+        let mut repeats = BTreeSet::new();
+        if let Some(period) = period {
+            // What several registers have is listed once, as the last one has it.
+            let is_last = |it: &&Seen| {
+                let last = self.registers.last_run(&it.series.fund, &period.basis_of(it.series.compared), self.through);
+                last.is_some_and(|last| last.origin.entry == it.run.origin.entry)
+            };
+            let all = Vec::from_iter(chosen.clone());
+            let (last, earlier): (Vec<_>, Vec<_>) = all.iter().partition(is_last);
+            let last = BTreeSet::from_iter(last.into_iter().take_while(|_| !earlier.is_empty()).map(subject));
+            repeats.extend(earlier.into_iter().filter(|it| last.contains(&subject(it))).map(|it| it.id));
+        }
+        chosen.filter(move |it| !repeats.contains(&it.id)).map(move |it| self.row_of(it, period))
     }
 
     pub fn row(&self, id: BreakId, period: Option<PeriodName>) -> Result<Row> {
@@ -267,7 +305,7 @@ impl<'a> Reader<'a> {
         let history = of.marks_through(self.through).iter().filter_map(|mark| {
             let step = match mark.step {
                 Step::Found => "found",
-                Step::Cleared => "cleared",
+                Step::Gone => mark.standing.state().name(),
                 Step::Explained => "explained",
                 Step::Approved => "approved",
                 Step::Passed => return None,
@@ -278,9 +316,12 @@ impl<'a> Reader<'a> {
         Ok(history.collect())
     }
 
-    /// The SHA-256 of a file that was attached to the break: the one with this SHA-256, or else the last with this name.
-    pub fn attachment(&self, id: BreakId, name: &str) -> Result<B256> {
-        let marks = self.find(id, None)?.of.marks_through(self.through).iter().filter(|it| it.step == Step::Explained);
+    /// The SHA-256 of a file that was attached to the break, in a period or anywhere: the one with this SHA-256, or else the
+    /// last with this name.
+    pub fn attachment(&self, id: BreakId, period: Option<PeriodName>, name: &str) -> Result<B256> {
+        let Seen { of, run, .. } = self.find(id, period)?;
+        let marks = of.marks_through(self.through).iter().filter(|it| it.step == Step::Explained);
+        let marks = marks.filter(|it| period.is_none() || it.run.terms.basis == run.terms.basis);
         let mut files = marks.filter_map(|it| it.standing.explained.as_ref()).flat_map(|it| &it.explanation.files);
         let file = files.clone().find(|it| name.parse() == Ok(it.sha256)).or_else(|| files.rfind(|it| it.name == name));
         file.map(|it| it.sha256).ok_or_else(|| Error::NotFound(format!("{id} has no file {name:?}")))
@@ -297,17 +338,19 @@ impl<'a> Reader<'a> {
         let (period, mut schedule) = (self.period(period)?, Schedule::default());
         let names = Vec::from_iter(funds.iter().map(String::as_str));
         schedule.given_up = self.registers.holes.check_block(period.basis.block, &names)?;
-        let mut left_out = funds.clone();
-        for register in self.registers.by_name.values() {
-            let is_wanted = |run: &&Run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds);
-            let runs = Vec::from_iter(self.runs(register).filter(is_wanted));
-            runs.iter().flat_map(|run| &run.terms.funds).for_each(|fund| _ = left_out.remove(fund));
-            let breaks = register.breaks.iter().take_while(|_| !runs.is_empty());
-            let seen =
-                breaks.filter_map(|&id| self.visible(id, Some(period))).filter(|it| funds.contains(&it.series.fund));
-            schedule.breaks.extend(seen.map(|it| self.row_of(it, Some(period))));
-            schedule.runs.extend(runs.into_iter().map(|run| self.run_row(run)));
+        let all = self.registers.by_name.values().flat_map(|register| self.runs(register));
+        let mut runs =
+            Vec::from_iter(all.filter(|run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds)));
+        runs.sort_by_key(|run| run.origin.entry);
+        for run @ Run { terms, .. } in runs {
+            let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
+            schedule.books.extend(own.iter().map(|fund| ((terms.basis.compared, fund.clone()), terms.books_sha256)));
+            let set_aside = own.iter().filter_map(|fund| terms.set_aside.get(fund)).sum();
+            schedule.runs.push((self.run_row(run), own, set_aside));
         }
-        Ok(Schedule { left_out: left_out.into_iter().collect(), ..schedule })
+        if !schedule.runs.is_empty() {
+            schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));
+        }
+        Ok(schedule)
     }
 }

@@ -3,7 +3,7 @@
 use crate::entry::{Entry, Outcome, Target};
 use crate::holes::Holes;
 use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
-use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Result, Terms, require};
+use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Result, State, Terms, require};
 use corvid::B256;
 use ledger::{PeriodName, User};
 use serde::Serialize;
@@ -16,6 +16,7 @@ pub struct Saved {
     pub added: u64,
     pub reopened: u64,
     pub cleared: u64,
+    pub set_aside: u64,
 }
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub(crate) struct Register {
 pub struct Registers {
     pub(crate) breaks: BTreeMap<BreakId, Break>,
     pub(crate) series: Vec<Series>,
+    /// Each fund's places in `series`, in all registers.
+    by_fund: HashMap<String, Vec<usize>>,
     /// By [`key`].
     pub(crate) by_name: BTreeMap<String, Register>,
     /// The request and the entry of each change.
@@ -69,7 +72,8 @@ impl Registers {
                 Outcome::Opened(_) if self.breaks.contains_key(id) => saved.reopened += 1,
                 Outcome::Opened(_) => saved.added += 1,
                 Outcome::Cleared => saved.cleared += 1,
-                Outcome::Kept(..) | Outcome::Passed => {}
+                Outcome::SetAside => saved.set_aside += 1,
+                Outcome::Kept(..) | Outcome::Moved(..) | Outcome::Passed => {}
             }
         }
         let (register, compared) = (self.by_name.entry(key(terms.register)).or_default(), terms.basis.compared);
@@ -80,6 +84,7 @@ impl Registers {
         for fund in &run.terms.funds {
             let nth = *register.series.entry((compared, fund.clone())).or_insert(self.series.len());
             if nth == self.series.len() {
+                self.by_fund.entry(fund.clone()).or_default().push(nth);
                 self.series.push(Series { register: name, compared, fund: fund.clone(), runs: vec![], breaks: vec![] });
             }
             self.series[nth].runs.push(run.clone());
@@ -121,6 +126,12 @@ impl Registers {
         marked.marks.push(Mark { origin, step, run, standing, is_current, is_passed });
     }
 
+    /// A fund's last run of a basis, in any register.
+    pub(crate) fn last_run(&self, fund: &str, basis: &Basis, through: u64) -> Option<&Arc<Run>> {
+        let series = self.by_fund.get(fund)?.iter().map(|&nth| &self.series[nth]);
+        series.filter_map(|it| it.runs_of(basis, through).next()).max_by_key(|run| run.origin.entry)
+    }
+
     /// The entry that an earlier attempt at this change has made.
     pub(crate) fn made(&self, change: B256, request: B256) -> Result<Option<u64>> {
         let Some(&(first, entry)) = self.changes.get(&change) else { return Ok(None) };
@@ -136,20 +147,24 @@ impl Registers {
 fn mark(of: &Break, series: &Series, run: &Arc<Run>, outcome: Outcome) -> Mark {
     let (origin, version) = (run.origin.clone(), of.version + 1);
     let before = || of.last(series, origin.entry - 1).expect("it was found before");
+    let kept =
+        |from| of.found_in(series.run(from), origin.entry).expect("it stands in the run that is followed").clone();
+    let gone = |state| {
+        let (standing, last) = before();
+        let finder = standing.gone.as_ref().map_or(series.run(last.origin.entry), |(_, finder)| finder);
+        Standing { gone: Some((state, finder.clone())), version, ..standing.clone() }
+    };
     let (step, run, standing) = match outcome {
         Outcome::Opened(finding) => {
             let (finding, opened) = (finding.into(), origin.clone());
-            (
-                Step::Found,
-                run,
-                Standing { finding, opened, explained: None, approved: None, is_cleared: false, version },
-            )
+            (Step::Found, run, Standing { finding, opened, explained: None, approved: None, gone: None, version })
         }
-        Outcome::Kept(from, finding) => {
-            let kept = of.found_in(series.run(from), origin.entry).expect("it stands in the run that is followed");
-            (Step::Found, run, Standing { finding: finding.into(), ..kept.clone() })
+        Outcome::Kept(from, finding) => (Step::Found, run, Standing { finding: finding.into(), ..kept(from) }),
+        Outcome::Moved(from, finding) => {
+            (Step::Found, run, Standing { finding: finding.into(), version, ..kept(from) })
         }
-        Outcome::Cleared => (Step::Cleared, run, Standing { is_cleared: true, version, ..before().0.clone() }),
+        Outcome::Cleared => (Step::Gone, run, gone(State::Cleared)),
+        Outcome::SetAside => (Step::Gone, run, gone(State::SetAside)),
         Outcome::Passed => (Step::Passed, series.run(before().1.origin.entry), before().0.clone()),
     };
     Mark { origin, step, run: run.clone(), standing, is_current: true, is_passed: step == Step::Passed }
@@ -205,10 +220,17 @@ impl<'a> Reader<'a> {
         found.ok_or_else(|| Error::Invalid(format!("no period named {name} has been closed")))
     }
 
+    pub(crate) fn is_closed(&self, basis: &Basis) -> bool {
+        self.periods.iter().any(|it| it.has(basis))
+    }
+
     /// A closed period takes over nothing that was said elsewhere.
     pub(crate) fn as_shown(&self, standing: &Standing, run: &Run) -> Standing {
-        let is_of_period = standing.explained.is_some() && self.periods.iter().any(|it| it.has(&run.terms.basis));
-        if is_of_period && !standing.is_cleared { standing.only_of(&run.terms.basis) } else { standing.clone() }
+        if standing.explained.is_some() && standing.gone.is_none() && self.is_closed(&run.terms.basis) {
+            standing.only_of(&run.terms.basis)
+        } else {
+            standing.clone()
+        }
     }
 
     /// In the runs of a period, or else in the last run that has compared it.
@@ -216,7 +238,14 @@ impl<'a> Reader<'a> {
         let of = self.registers.breaks.get(&id)?;
         let series = Some(&self.registers.series[of.series]).filter(|it| self.user.may_see(&it.fund))?;
         let (standing, run) = match period {
-            Some(period) => of.of_basis(series, &period.basis_of(series.compared), self.through)?,
+            Some(period) => {
+                let basis = &period.basis_of(series.compared);
+                let (mut standing, run) = of.of_basis(id, series, basis, self.through)?;
+                if !Arc::ptr_eq(run, self.registers.last_run(&series.fund, basis, self.through)?) {
+                    standing.gone.get_or_insert_with(|| (State::Superseded, run.clone()));
+                }
+                (standing, &**run)
+            }
             None => of.last(series, self.through).map(|(standing, run)| (self.as_shown(standing, run), run))?,
         };
         Some(Seen { id, of, series, run, standing })

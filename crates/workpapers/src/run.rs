@@ -3,13 +3,13 @@
 use crate::entry::Outcome;
 use crate::registers::key;
 use crate::standing::{Break, Run, Series, Standing};
-use crate::{Act, Basis, BreakId, Compared, Finding, MAX_RUN_BREAKS, Reader, Result, Terms, require};
+use crate::{Act, Basis, BreakId, Compared, Finding, MAX_RUN_BREAKS, Reader, Result, State, Terms, require};
 use corvid::{Address, B256, Height, Millis, TokenId};
 use std::{cmp::Reverse, collections::BTreeMap};
 
 /// What a break is about. Several breaks of transactions may share it, such as two rows of one day with no hash.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Subject<'a> {
+pub(crate) struct Subject<'a> {
     fund: &'a str,
     token: Address,
     token_id: Option<&'a TokenId>,
@@ -26,7 +26,7 @@ enum Anchor<'a> {
 }
 
 impl<'a> Subject<'a> {
-    fn of(compared: Compared, it: &'a Finding) -> Self {
+    pub fn of(compared: Compared, it: &'a Finding) -> Self {
         let anchor = match (it.block, it.tx_hash.as_deref()) {
             (Some(block), hash) => Anchor::Movement(block, hash, it.event_index),
             (None, Some(hash)) => Anchor::Hash(hash),
@@ -62,19 +62,27 @@ impl<'a> Known<'a> {
     }
 
     /// `None` if that changes nothing.
-    fn found_as(&self, finding: &Finding) -> Option<Outcome> {
+    fn found_as(&self, finding: &Finding, is_moved: bool) -> Option<Outcome> {
         let Some((kept, run)) = self.followed.filter(|(it, _)| it.finding.difference == finding.difference) else {
             return Some(Outcome::Opened(finding.clone()));
         };
+        if is_moved {
+            return Some(Outcome::Moved(run.origin.entry, finding.clone()));
+        }
         let is_same = !self.is_passed && self.last.0.version == kept.version && *self.last.0.finding == *finding;
         (!is_same).then(|| Outcome::Kept(run.origin.entry, finding.clone()))
     }
 
     fn not_found(&self, terms: &Terms) -> Option<Outcome> {
-        match self.last {
-            (standing, _) if standing.is_cleared => None,
-            (standing, run) if would_find(terms, &standing.finding, &run.terms) => Some(Outcome::Cleared),
-            _ => (!self.is_passed).then_some(Outcome::Passed),
+        let (standing, run) = self.last;
+        let (was, finder) = standing.gone.as_ref().map_or((None, run), |(state, finder)| (Some(*state), finder));
+        if !would_find(terms, &standing.finding, &finder.terms) {
+            return (was.is_none() && !self.is_passed).then_some(Outcome::Passed);
+        }
+        match terms.fate_of(self.id, &finder.terms) {
+            fate if was == Some(fate) || was == Some(State::Cleared) => None,
+            State::Cleared => Some(Outcome::Cleared),
+            _ => Some(Outcome::SetAside),
         }
     }
 }
@@ -112,11 +120,19 @@ impl<'a> Group<'a> {
     /// Pairs those with equal differences first, so that a break whose amount is unchanged keeps its ID. Leaves the others.
     fn pair(&mut self, mut paired: impl FnMut(Known<'a>, &Finding)) {
         // The last is taken first: one that stands in the run that is followed, and then the oldest.
-        let order = |it: &Known| Reverse((it.followed.is_none(), it.last.0.is_cleared, it.id));
+        let order = |it: &Known| Reverse((it.followed.is_none(), it.last.0.gone.is_some(), it.id));
         self.known.sort_by_key(order);
         self.found.sort_by_key(|it| (&it.difference.0, &it.books.0));
-        let mut by_amount = BTreeMap::<_, Vec<_>>::new();
+        let mut by_amount = BTreeMap::<_, Vec<Known>>::new();
         self.known.drain(..).for_each(|it| by_amount.entry(&it.finding().difference.0).or_default().push(it));
+        for (amount, twins) in &mut by_amount {
+            let up_to = |is_in: fn(&_, &_) -> bool| self.found.partition_point(|it| is_in(&it.difference.0, *amount));
+            // Nothing shows which of several equal rows has gone, so those that stay keep nothing that was said of one.
+            if twins.iter().filter(|it| it.followed.is_some()).count() > up_to(|a, b| a <= b) - up_to(|a, b| a < b) {
+                twins.iter_mut().for_each(|it| _ = it.followed.take_if(|(it, _)| it.explained.is_some()));
+                twins.sort_by_key(order);
+            }
+        }
         self.found
             .retain(|it| by_amount.get_mut(&it.difference.0).and_then(Vec::pop).map(|old| paired(old, it)).is_none());
         self.known.extend(by_amount.into_values().flatten());
@@ -126,9 +142,16 @@ impl<'a> Group<'a> {
 }
 
 impl Reader<'_> {
-    /// A run that has found just `findings` in the funds of its `terms`. The reader must have all entries.
-    pub fn save(&self, terms: Terms, findings: Vec<Finding>) -> Result<Act> {
-        let (count, basis) = (findings.len(), &terms.basis);
+    /// A run that has found just `findings` in the funds of its `terms`, beside differences that it has `set_aside`.
+    ///
+    /// The reader must have all entries.
+    pub fn save(
+        &self,
+        mut terms: Terms,
+        findings: Vec<Finding>,
+        set_aside: impl Iterator<Item = Finding>,
+    ) -> Result<Act> {
+        let (count, basis) = (findings.len(), &terms.basis.clone());
         require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
         let may_save = terms.funds.iter().all(|fund| self.user.may_see(fund));
         require!(may_save, Forbidden, "the run is of a fund that you may not see");
@@ -146,9 +169,20 @@ impl Reader<'_> {
             }
         }
         findings.iter().for_each(|it| groups.entry(Subject::of(basis.compared, it)).or_default().found.push(it));
+        for difference in set_aside {
+            *terms.set_aside.entry(difference.fund.to_string()).or_default() += 1;
+            let group = groups.get(&Subject::of(basis.compared, &difference));
+            terms.breaks_set_aside.extend(group.iter().flat_map(|it| &it.known).map(|it| it.id));
+        }
+        let is_moved = |known: &Known| {
+            let last = &known.last.1.terms.basis;
+            last != basis && (self.is_closed(last) || self.is_closed(basis))
+        };
         let (mut outcomes, mut new_ids) = (Vec::new(), (self.last_break + 1..).map(BreakId));
         for mut group in groups.into_values() {
-            group.pair(|known, finding| outcomes.extend(known.found_as(finding).map(|it| (known.id, it))));
+            group.pair(|known, finding| {
+                outcomes.extend(known.found_as(finding, is_moved(&known)).map(|it| (known.id, it)))
+            });
             outcomes.extend(group.known.iter().filter_map(|it| Some((it.id, it.not_found(&terms)?))));
             outcomes
                 .extend(group.found.into_iter().zip(&mut new_ids).map(|(it, id)| (id, Outcome::Opened(it.clone()))));

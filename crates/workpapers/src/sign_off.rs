@@ -19,11 +19,12 @@ impl<'a> Reader<'a> {
     /// A break that is still there, and is as the user saw it.
     fn current(&self, Named { id, period, version }: Named) -> Result<Seen<'a>> {
         let seen = self.find(id, period)?;
-        if seen.standing.is_cleared {
-            let standing = self.in_periods(id).into_iter().filter(|it| it.state != crate::State::Cleared);
+        if let Some((state, _)) = seen.standing.gone {
+            let standing = self.in_periods(id).into_iter().filter(|it| it.state.stands());
             let ways =
                 String::from_iter(standing.map(|it| format!(". It stands in the period {}: name that", it.period)));
-            return Err(Error::Conflict(format!("{id} is cleared: a later run did not find it{ways}")));
+            let state = state.name().replace('_', " ");
+            return Err(Error::Conflict(format!("{id} is {state}: the last run does not have it{ways}")));
         }
         let now = seen.standing.version;
         require!(

@@ -16,8 +16,26 @@ pub enum State {
     Explained,
     /// It is still a break.
     Approved,
-    /// A later run has compared the same, and did not find it.
+    /// A later run did not find it, but may have hidden it.
+    SetAside,
+    /// A later run of its fund and period was saved in another register.
+    Superseded,
+    /// A later run has compared the same in the same way, and did not find it.
     Cleared,
+}
+
+impl State {
+    pub const ALL: [Self; 6] =
+        [Self::Open, Self::Explained, Self::Approved, Self::SetAside, Self::Superseded, Self::Cleared];
+
+    pub fn name(self) -> &'static str {
+        ["open", "explained", "approved", "set_aside", "superseded", "cleared"][self as usize]
+    }
+
+    /// Whether the last run has found it.
+    pub fn stands(self) -> bool {
+        self <= Self::Approved
+    }
 }
 
 /// Who made an entry, and when. Entries are numbered from 1.
@@ -47,6 +65,12 @@ impl Series {
         &self.runs[..self.runs.partition_point(|run| run.origin.entry <= entry)]
     }
 
+    /// The last first.
+    pub fn runs_of(&self, basis: &Basis, through: u64) -> impl Iterator<Item = &Arc<Run>> + Clone {
+        let basis = *basis;
+        self.runs_through(through).iter().rev().filter(move |run| run.terms.basis == basis)
+    }
+
     pub fn run(&self, entry: u64) -> &Arc<Run> {
         self.runs_through(entry).last().filter(|it| it.origin.entry == entry).expect("an entry names an earlier run")
     }
@@ -66,7 +90,8 @@ pub(crate) struct Standing {
     pub opened: Arc<Origin>,
     pub explained: Option<Arc<Explained>>,
     pub approved: Option<Arc<Origin>>,
-    pub is_cleared: bool,
+    /// If it no longer stands: why, and the last run that found it.
+    pub gone: Option<(State, Arc<Run>)>,
     /// Two standings of a break with one version have the same difference, state and explanation.
     pub version: u64,
 }
@@ -74,7 +99,7 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn state(&self) -> State {
         match self {
-            Self { is_cleared: true, .. } => State::Cleared,
+            Self { gone: Some((state, _)), .. } => *state,
             Self { approved: Some(_), .. } => State::Approved,
             Self { explained: Some(_), .. } => State::Explained,
             _ => State::Open,
@@ -93,7 +118,7 @@ impl Standing {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Step {
     Found,
-    Cleared,
+    Gone,
     Explained,
     Approved,
     /// From here on the fund's runs say nothing of it.
@@ -137,23 +162,30 @@ impl Break {
     /// As it stands in the last run that has compared it. `None` if it had yet to be found.
     pub fn last<'a>(&'a self, series: &'a Series, through: u64) -> Option<(&'a Standing, &'a Run)> {
         let mark = self.current(through)?;
-        let is_left = mark.is_passed || mark.standing.is_cleared;
+        let is_left = mark.is_passed || mark.standing.gone.is_some();
         Some((&mark.standing, if is_left { &mark.run } else { series.runs_through(through).last()? }))
     }
 
     /// As it stands in a run of its series, if that has found it.
     pub fn found_in(&self, run: &Run, through: u64) -> Option<&Standing> {
         let entry = run.origin.entry;
-        let found = self.current(entry).filter(|mark| !mark.is_passed && !mark.standing.is_cleared)?;
+        let found = self.current(entry).filter(|mark| !mark.is_passed && mark.standing.gone.is_none())?;
         let mut later = self.marks_through(through).iter().rev().take_while(|mark| mark.origin.entry > entry);
         Some(&later.find(|mark| mark.run.origin.entry == entry).unwrap_or(found).standing)
     }
 
     /// As the runs of just this basis have left it, whatever others have found. `None` if none of them has found it.
-    pub fn of_basis<'a>(&self, series: &'a Series, basis: &Basis, through: u64) -> Option<(Standing, &'a Run)> {
-        let runs = series.runs_through(through).iter().rev().filter(|run| run.terms.basis == *basis);
+    pub fn of_basis<'a>(
+        &self,
+        id: BreakId,
+        series: &'a Series,
+        basis: &Basis,
+        through: u64,
+    ) -> Option<(Standing, &'a Arc<Run>)> {
+        let mut runs = series.runs_of(basis, through);
         let last = runs.clone().next()?;
-        let (later, standing) = runs.enumerate().find_map(|(nth, run)| Some((nth, self.found_in(run, through)?)))?;
-        Some((Standing { is_cleared: later > 0, ..standing.only_of(basis) }, last))
+        let (finder, standing) = runs.find_map(|run| Some((run, self.found_in(run, through)?)))?;
+        let gone = (!Arc::ptr_eq(finder, last)).then(|| (last.terms.fate_of(id, &finder.terms), finder.clone()));
+        Some((Standing { gone, ..standing.only_of(basis) }, last))
     }
 }

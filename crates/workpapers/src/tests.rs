@@ -63,6 +63,10 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
         is_final: true,
         books_sha256: B256::ZERO,
         policy: None,
+        method: Method::default(),
+        set_aside: Default::default(),
+        breaks_set_aside: Default::default(),
+        is_material_in_aggregate: false,
     }
 }
 
@@ -123,8 +127,13 @@ impl Firm {
         self.add("bob", |it| it.approve(named(id, Some(period), None))).unwrap();
     }
 
+    /// Each time the books are others.
     fn save(&mut self, terms: Terms, findings: &[Finding]) {
-        self.add("ann", |it| it.save(terms, findings.into())).unwrap();
+        self.save_as(Terms { books_sha256: ledger::digest(&self.lines.len()), ..terms }, findings, &[]);
+    }
+
+    fn save_as(&mut self, terms: Terms, findings: &[Finding], set_aside: &[Finding]) {
+        self.add("ann", |it| it.save(terms, findings.into(), set_aside.iter().cloned())).unwrap();
     }
 
     fn balances(&mut self, block: u8, findings: &[Finding]) {
@@ -168,7 +177,7 @@ fn a_break_keeps_its_sign_off_until_its_difference_changes_or_it_goes() {
     firm.balances(3, &[balance("oak", 2, 20), balance("oak", 3, 30)]);
     assert_eq!(firm.list(false), "B-1 10 Cleared, B-2 20 Open, B-3 30 Open, B-4 40 Cleared");
     let saved = firm.read("ann", |it| it.saved("FY25".parse().unwrap())).unwrap().1;
-    assert_eq!(saved, Saved { added: 0, reopened: 2, cleared: 2 });
+    assert_eq!(saved, Saved { added: 0, reopened: 2, cleared: 2, set_aside: 0 });
 }
 
 #[test]
@@ -179,7 +188,7 @@ fn rows_of_one_day_keep_their_ids_in_any_order() {
     firm.save(of_oak(), &[booked("05-02", 2, 7), booked("05-01", 3, 9), booked("05-01", 4, 7), booked("05-01", 5, 9)]);
     assert_eq!(firm.list(false), "B-1 7 Approved, B-2 9 Approved, B-3 9 Approved, B-4 7 Approved");
     firm.save(of_oak(), &[booked("05-01", 2, 1), booked("05-01", 3, 9), booked("05-03", 4, 7)]);
-    assert_eq!(firm.list(false), "B-1 1 Open, B-2 9 Approved, B-3 9 Cleared, B-4 7 Cleared, B-5 7 Open");
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 9 Open, B-3 9 Cleared, B-4 7 Cleared, B-5 7 Open");
 }
 
 #[test]
@@ -225,7 +234,10 @@ fn a_limited_user_learns_nothing_of_other_funds() {
     assert!(matches!(firm.explain("oak's", 1), Err(Error::NotFound(_))));
     assert!(matches!(firm.page("yew's", Filter::default(), None, 9), Err(Error::NotFound(_))));
     let of_elm = terms(Compared::Balances, &["elm"], 3);
-    assert!(matches!(firm.add("oak's", |it| it.save(of_elm, Vec::new())), Err(Error::Forbidden(_))));
+    assert!(matches!(
+        firm.add("oak's", |it| it.save(of_elm, Vec::new(), std::iter::empty())),
+        Err(Error::Forbidden(_))
+    ));
 }
 
 #[test]
@@ -259,7 +271,7 @@ fn a_package_has_the_breaks_of_its_own_runs_whatever_others_find_and_whatever_is
     firm.balances(3, &[balance("oak", 1, 1), balance("oak", 2, 5), balance("oak", 5, 1)]);
     assert_eq!((firm.list(false), firm.list(true)), (nightly.into(), String::new()));
     let of_yew = firm.read("ann", |it| it.schedule(name("FY"), &names(&["yew"]))).unwrap();
-    assert_eq!((of_yew.runs.len(), of_yew.left_out), (0, vec!["yew".into()]));
+    assert_eq!((of_yew.runs.len(), of_yew.books.len()), (0, 0));
 }
 
 #[test]
@@ -338,7 +350,10 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
         ["B-1 1 Open", "B-3 3 Open"]
     );
     assert!([1, 2].iter().all(|&id| matches!(firm.explain("ann", id), Err(Error::Unavailable(_)))));
-    assert!(matches!(firm.add("ann", |it| it.save(of_oak(3), Vec::new())), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        firm.add("ann", |it| it.save(of_oak(3), Vec::new(), std::iter::empty())),
+        Err(Error::Unavailable(_))
+    ));
     assert!(
         firm.read("ann", |it| it.rows(None, None).is_err()) && firm.read("elm's", |it| it.rows(None, None).is_ok())
     );
@@ -349,6 +364,66 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
     firm.save(of_oak(2), &[balance("oak", 2, 2)]);
     let after = schedule(&firm, "Q2", "oak").unwrap();
     assert_eq!((in_short(&after.breaks), after.given_up), ("B-4 2 Open".into(), vec![(2, 2)]));
+}
+
+#[test]
+fn a_break_that_another_way_of_comparing_may_hide_is_set_aside_until_the_same_way_clears_it() {
+    let (first, found) = (terms(Compared::Balances, &["oak"], 1), [balance("oak", 1, 1)]);
+    let other_books = Terms { books_sha256: B256::repeat_byte(1), ..first.clone() };
+    let rounded = Some(reconciliation::Policy { places: Some(2), ..Default::default() });
+    for (later, set_aside) in [
+        (first.clone(), &[][..]),
+        (other_books.clone(), &found),
+        (Terms { policy: rounded, ..other_books.clone() }, &[]),
+        (Terms { method: Method { window_days: Some(366), ..Method::default() }, ..other_books.clone() }, &[]),
+    ] {
+        let mut firm = Firm::default();
+        firm.close("FY", basis(0, 1));
+        firm.save_as(first.clone(), &found, &[]);
+        for _ in 0..2 {
+            firm.save_as(later.clone(), &[], set_aside);
+            assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 SetAside"; 2]);
+        }
+        firm.save_as(other_books.clone(), &[], &[]);
+        assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 Cleared"; 2]);
+    }
+}
+
+#[test]
+fn a_package_has_each_difference_once_as_the_last_register_has_it() {
+    let (mut firm, in_register) =
+        (Firm::default(), |register| Terms { register: name(register), ..terms(Compared::Balances, &["oak"], 1) });
+    firm.close("FY", basis(0, 1));
+    firm.save(in_register("b"), &[balance("oak", 1, 1), balance("oak", 2, 2)]);
+    (1..=2).for_each(|id| firm.sign_off(id));
+    firm.save(in_register("a"), &[balance("oak", 1, 5)]);
+    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Open");
+    firm.save(in_register("a"), &[]);
+    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Cleared");
+    firm.save(in_register("b"), &[balance("oak", 1, 1)]);
+    assert_eq!(firm.package("FY"), "B-1 1 Approved, B-2 2 Cleared");
+}
+
+#[test]
+fn of_two_equal_rows_the_one_that_stays_takes_no_sign_off_from_the_other() {
+    let (mut firm, of_oak) = (Firm::default(), || terms(Compared::Transactions, &["oak"], 1));
+    firm.save(of_oak(), &[booked("05-01", 4, 9), booked("05-01", 5, 9)]);
+    firm.sign_off(1);
+    firm.save(of_oak(), &[booked("05-01", 4, 9)]);
+    assert_eq!((&*firm.list(false), &*firm.list(true)), ("B-1 9 Cleared, B-2 9 Open", ""));
+}
+
+#[test]
+fn a_version_that_was_read_in_one_run_reaches_no_other_package() {
+    for (read, saved) in [(2, 1), (3, 1), (2, 4)] {
+        let mut firm = Firm::default();
+        (1..=2).for_each(|block| firm.close(&format!("H{block}"), basis(0, block)));
+        [1, read].into_iter().for_each(|block| firm.balances(block, &[balance("oak", 1, 5)]));
+        let version = firm.read("ann", |it| it.row(BreakId(1), None)).unwrap().version;
+        firm.balances(saved, &[balance("oak", 1, 5)]);
+        let explained = firm.add("ann", |it| it.explain(named(1, None, Some(version)), Explanation::default()));
+        assert!(matches!(explained, Err(Error::Conflict(_))), "{read} {saved}");
+    }
 }
 
 /// Each period is compared with a firm that has done only what was done in that period.

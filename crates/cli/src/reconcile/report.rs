@@ -124,7 +124,9 @@ fn saved(run: &Value) -> String {
     let words = format!(
         "\nSaved in the register {register}, {place}. Added: {added}. Reopened: {reopened}. Cleared: {cleared}."
     );
-    if run.is_null() { String::new() } else { words }
+    let hidden = run["set_aside"].as_u64().filter(|&count| count > 0).map(|count| format!(" Set aside: {count}."));
+    let small = (run["material_in_aggregate"] == true).then_some(" The small differences were saved as breaks.");
+    if run.is_null() { String::new() } else { words + &hidden.unwrap_or_default() + small.unwrap_or_default() }
 }
 
 /// On the screen, values have two places, and whole tokens stand under the plain names of their amounts.

@@ -13,8 +13,10 @@ pub struct BreakList {
     pub counts: Vec<(String, usize)>,
     /// Those that the page has room for.
     pub shown: Vec<ShownBreak>,
-    /// The package's funds that no run has compared.
-    pub left_out: Vec<String>,
+    /// The package's funds whose balances no run has compared, and the same for transactions.
+    pub left_out: [Vec<String>; 2],
+    /// The included reconciliations whose books are not those of their funds' last runs.
+    pub of_other_books: Vec<String>,
     /// The first and the last of some lost entries that may have been about the period.
     pub given_up: Vec<(u64, u64)>,
 }
@@ -49,13 +51,17 @@ impl BreakList {
             @if self.runs.is_empty() {
                 p { "No reconciliation of these funds was saved for just this period's blocks and versions." }
             } @else {
-                @if !self.left_out.is_empty() {
-                    p { "No reconciliation was saved for these funds: " @for fund in &self.left_out { bdi.name { (fund) } ". " } }
+                @for (what, funds) in ["balances", "transactions"].iter().zip(&self.left_out).filter(|it| !it.1.is_empty()) {
+                    p { "No run has compared the " (what) " of these funds: " @for fund in funds { bdi.name { (fund) } ". " } }
+                }
+                @for name in &self.of_other_books {
+                    p { strong { "WARNING: " (name) " is of other books than the last run here, so these breaks are not its own." } }
                 }
                 ul { @for run in &self.runs { li { bdi { (run) } } } }
                 p {
                     @for (state, count) in &self.counts { (state) ": " (count) ". " }
-                    "An approved break is still a break. Explanations are their authors' words, and nothing here proves them. "
+                    "An approved break is still a break. One that is set aside or superseded may still be in the books: "
+                    "the last run has compared them in another way, or is of another register. Explanations are their authors' words, and nothing here proves them. "
                     @if self.shown.len() < all { "These are " (self.shown.len()) " of " (all) " breaks. " }
                     a href=(BREAKS_TABLE) { (BREAKS_TABLE) } " has them all."
                 }

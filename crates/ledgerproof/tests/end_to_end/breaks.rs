@@ -363,6 +363,43 @@ async fn a_nightly_run_and_what_is_said_of_it_leave_a_periods_sign_off() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_way_of_comparing_clears_a_break_that_the_books_still_have() -> Result<()> {
+    let (world, [ann, ..]) = firm().await?;
+    let (site, [cash, gold, oak]) = (&world.turn.site, [CASH, GOLD, OAK].map(address));
+    site.write("tokens.csv", &format!("token,symbol,decimals\n{cash},CASH,0\n{gold},GOLD,0"))?;
+    Desk::of_admin(&site.dir, &world.cluster.manifest).run(0, "tokens import tokens.csv").await?;
+    verdict(&world.cluster.manifest, &["period", "close", "Q2", "--at", "1000"]).await?;
+    site.write("prices.csv", &format!("token,price\n{cash},1\n{gold},1"))?;
+    site.write("own.csv", &format!("fund,wallet,token,amount\nOak,{oak},{cash},1009\nOak,{oak},{gold},59"))?;
+    let save = "reconcile own.csv --unit base --period Q2 --save r";
+    ann.run(1, &format!("{save} --prices prices.csv --threshold 10")).await?;
+    assert_eq!(ann.package("Oak", "Q2").await?, "B-1 9 open, B-2 9 open");
+    assert!(
+        ann.run(0, &format!("{save} --prices prices.csv --threshold 20")).await?.contains("Cleared: 0. Set aside: 2.")
+    );
+    ann.run(1, &format!("{save} --sum-wallets")).await?;
+    assert_eq!(ann.package("Oak", "Q2").await?, "B-1 9 set_aside, B-2 9 set_aside, B-3 9 open, B-4 9 open");
+
+    site.write("other.csv", &format!("fund,token,amount\nOak,{cash},1000\nOak,{gold},50"))?;
+    ann.run(0, "certify Oak --books other.csv --unit base --period Q2 --out other.json").await?;
+    let warning = "WARNING: breaks.csv has breaks: 2 open, 2 set aside.";
+    assert!(ann.run(0, "certify --period Q2 --include other.json --out pack").await?.contains(warning));
+    assert!(ann.run(0, &format!("verify pack {}", ann.keys().await?)).await?.contains(warning));
+    let page = fs::read_to_string(site.dir.join("pack/index.html"))?;
+    for words in [
+        "wallet by wallet. WARNING: its small differences",
+        "Differences that it set aside: 2.",
+        "exactly, by fund.",
+        "is of other books",
+        "compared the balances of these funds: <bdi class=\"name\">Elm",
+        "compared the transactions of these funds",
+    ] {
+        assert!(page.contains(words), "{words}: {page}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_password_for_sql_adds_no_entry() -> Result<()> {
     let (_world, [ann, bob, _]) = firm().await?;
     ann.save("--save r", &BOOKS).await?;
@@ -470,6 +507,7 @@ async fn the_python_verifier_checks_a_package_with_breaks() -> Result<()> {
     let (world, [ann, ..], keys) = make_package().await?;
     let verify = || ann.verify_in_python(&format!("pack {keys}")).map(|output| output.status.code());
     assert_eq!(verify()?, Some(0));
+    assert!(String::from_utf8(ann.verify_in_python(&format!("pack {keys}"))?.stdout)?.contains("1 approved, 1 open."));
     fs::write(world.turn.site.dir.join("pack/B-2 file 1 advice.pdf"), "other")?;
     assert_eq!(verify()?, Some(1));
     Ok(())

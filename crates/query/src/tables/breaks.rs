@@ -55,7 +55,7 @@ fn columns() -> [Column; 23] {
         ("token_id", NUMERIC, |rows| text(rows, |it| it.finding.token_id.as_deref().copied())),
         ("wallet", ADDRESS, |rows| bytes(found(rows).map(|it| it.wallet))),
         ("kind", Utf8, |rows| texts(found(rows).map(|it| Some(&it.kind)))),
-        ("state", Utf8, |rows| text(rows, |it| lower_case(it.state))),
+        ("state", Utf8, |rows| text(rows, |it| Some(it.state.name()))),
         ("books", NUMERIC, |rows| text(rows, |it| Some(it.finding.books.clone()))),
         ("chain", NUMERIC, |rows| text(rows, |it| Some(it.finding.chain.clone()))),
         ("difference", NUMERIC, |rows| text(rows, |it| Some(it.finding.difference.clone()))),

@@ -11,7 +11,9 @@ import { empty, failure, load, notice } from "./states.js";
 import { PAGE_ROWS, pagedTable, table } from "./table.js";
 import { amount, shortHex, symbolOf, text } from "./values.js";
 
-const STATES = /** @type {const} */ (["open", "explained", "approved", "cleared"]);
+const STATES = /** @type {const} */ (["open", "explained", "approved", "set_aside", "cleared"]);
+
+const inWords = (/** @type {string} */ name) => capital(name.replaceAll("_", " "));
 
 /** The node's limit, for the files of one explanation. */
 const MAX_FILE_BYTES = 32 << 20;
@@ -38,7 +40,7 @@ const RUN = { title: "Run of", cell: (row) => capital(place(row.period, row.run_
 /** @type {Column<KeptBreak>[]} */
 const COLUMNS = [
   { title: "Break", cell: ({ id, period }) => h("a", { href: href("break", { id, period }) }, id) },
-  { title: "State", cell: (row) => capital(row.state) },
+  { title: "State", cell: (row) => inWords(row.state) },
   RUN,
   { title: "Fund", cell: (row) => text(row.fund) },
   {
@@ -49,7 +51,7 @@ const COLUMNS = [
     title: "Kind",
     cell: ({ kind, date, wallet, tx_hash: hash }) =>
       stack(
-        h("span", {}, capital(kind.replaceAll("_", " "))),
+        h("span", {}, inWords(kind)),
         date && h("small", {}, date),
         shortHex(wallet ?? null),
         shortHex(hash ?? null),
@@ -67,7 +69,7 @@ export function registersPage(main, _params, page) {
     { title: "Register", cell: (row) => registerLink(row.register) },
     { title: "Last run", cell: (row) => h("bdi", {}, runWords(row.last_run)) },
     ...STATES.map((state) => ({
-      title: capital(state),
+      title: inWords(state),
       numeric: true,
       cell: (/** @type {Register} */ row) => count(row[state]),
     })),
@@ -86,7 +88,7 @@ export function registersPage(main, _params, page) {
 export function registerPage(main, params, page) {
   const [register, content] = [params.get("register") ?? "", h("div")];
   const asked = { register, state: params.get("state"), period: params.get("period"), new: params.has("new") };
-  const options = STATES.map((state) => new Option(capital(state), state, false, state === asked.state));
+  const options = STATES.map((state) => new Option(inWords(state), state, false, state === asked.state));
   const state = h("select", {}, new Option("Any", ""), ...options);
   const period = h("select", {}, new Option("None: each break’s last run", ""));
   const isNew = h("input", { type: "checkbox", checked: asked.new });
@@ -187,7 +189,7 @@ export function breakPage(main, params, page) {
   fill(main, h("div", {}, crumb, h("h1", {}, text(id))), content);
   /** @type {Column<BreakStep>[]} */
   const steps = [
-    { title: "Step", cell: (row) => capital(row.step) },
+    { title: "Step", cell: (row) => inWords(row.step) },
     { title: "By", cell: (row) => person(row.by, row.time) },
     RUN,
     { title: "Books", numeric: true, cell: (row) => amount(row.books, row) },
@@ -200,7 +202,7 @@ export function breakPage(main, params, page) {
     const row = await get(`breaks/${id}`, { params: { period: params.get("period") }, signal });
     const elsewhere = row.periods
       .filter(({ period }) => period !== row.period)
-      .map(({ period, state }) => h("a", { href: href("break", { id, period }) }, `${capital(state)} in ${period}`));
+      .map(({ period, state }) => h("a", { href: href("break", { id, period }) }, `${inWords(state)} in ${period}`));
     return h(
       "div",
       { class: "sections" },
@@ -208,7 +210,7 @@ export function breakPage(main, params, page) {
       card("Now", table("break", COLUMNS, [row])),
       row.note !== null && card("Explanation", explanationOf(row, outcome, page)),
       outcome,
-      row.state !== "cleared" && signOff(row, page),
+      ["open", "explained", "approved"].includes(row.state) && signOff(row, page),
       card("History", table("history", steps, row.history)),
     );
   });

@@ -211,6 +211,7 @@ export function remarks({ answer, headers, files: { books } }, counts) {
         "good",
         "The run is saved",
         `Added: ${count(saved.added)}. Reopened: ${count(saved.reopened)}. Cleared: ${count(saved.cleared)}.`,
+        saved.set_aside > 0 && ` Set aside: ${count(saved.set_aside)}.`,
         h("p", {}, "Explain its breaks in ", registerLink(saved.register), "."),
       ),
     lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),

@@ -127,7 +127,7 @@ async fn list_registers(State(node): App, caller: Caller, _: Params<NoParams>) -
 #[serde(deny_unknown_fields)]
 struct Listing {
     register: String,
-    /// `open`, `explained`, `approved` or `cleared`.
+    /// `open`, `explained`, `approved`, `set_aside`, `superseded` or `cleared`.
     #[param(value_type = Option<String>)]
     state: Option<workpapers::State>,
     /// Only the breaks that the last run added or reopened. That is the last of `fund` and `period`, if they are named.
@@ -218,7 +218,7 @@ async fn show_break(
 }
 
 /// A file that was attached to a break: the one with this SHA-256, or else the last with this name.
-#[utoipa::path(get, path = "/v1/breaks/{id}/files/{name}", responses(
+#[utoipa::path(get, path = "/v1/breaks/{id}/files/{name}", params(Showing), responses(
     (status = OK, content_type = "application/octet-stream", description = "Its bytes."),
     ApiError,
 ))]
@@ -226,10 +226,10 @@ async fn attachment(
     State(node): App,
     caller: Caller,
     Path((id, name)): Path<(String, String)>,
-    _: Params<NoParams>,
+    Params(Showing { period }): Params<Showing>,
 ) -> Result<Response> {
     let id = break_id(&id)?;
-    let file = node.workpapers.read(&caller.view, &caller.user, |reader| reader.attachment(id, &name)).await?;
+    let file = node.workpapers.read(&caller.view, &caller.user, |reader| reader.attachment(id, period, &name)).await?;
     // No browser may show it as a page of this origin.
     let headers = [
         (CONTENT_TYPE, "application/octet-stream"),

@@ -3,7 +3,7 @@
 use super::issuer::{CutOffs, Issuer, secret};
 use super::openings::openings;
 use super::packing::{Packed, Packer};
-use super::schedule::Scheduled;
+use super::schedule::{SavedBooks, Scheduled};
 use super::{Kind, ROW_BYTES, report};
 use crate::http::App;
 use crate::http::admitting::Pass;
@@ -96,7 +96,7 @@ pub async fn package(
     let (secret, memory, manifest) =
         (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, caller.user.name.clone()));
 
-    let Scheduled { list, table, attachments } =
+    let Scheduled { mut list, table, attachments, books } =
         scheduled(&node, &caller, (order.period, &bound), &subjects, &memory).await?;
     let is_of_all = order.funds.is_none() && order.wallets.is_none();
     let (before, restated) = openings(&node, &caller, (period, &bound), (&subjects, is_of_all), &memory).await?;
@@ -114,13 +114,16 @@ pub async fn package(
     let mut names = FileNames::default();
     let files = Vec::from_iter(subjects.into_iter().map(|subject| (names.take(&title(&subject)), subject)));
     let subjects = files.iter().map(|(_, subject)| subject.clone()).collect();
-    let including = Including { bound: bound.clone(), blank: blank.clone(), manifest: manifest.clone(), subjects };
+    let including =
+        Including { bound: bound.clone(), blank: blank.clone(), manifest: manifest.clone(), subjects, books };
     let rows = order.include.iter().map(String::len).sum::<usize>() / WRITTEN_ROW_BYTES;
     let (included, sharing) = long_work(rows, move || {
         let included = order.include.iter().enumerate().map(|(nth, text)| including.admit(nth, text, &mut names));
         Ok::<_, ApiError>((included.collect::<Result<Vec<_>>>()?, sharing(&including.bound)))
     })
     .await?;
+    let (included, of_other_books): (Vec<_>, Vec<_>) = included.into_iter().unzip();
+    list.of_other_books = of_other_books.into_iter().flatten().collect();
     let (stamp, packer) = (
         bound.stamp(),
         Packer::new(
@@ -163,7 +166,7 @@ async fn scheduled(
     let (schedule, stamp) = (node.workpapers.read(&caller.view, &caller.user, read).await?, bound.stamp());
     let _held =
         memory.try_hold(memory.capped(2 * schedule.breaks.iter().map(workpapers::Row::bytes).sum::<usize>()) / 2)?;
-    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, stamp)).await
+    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, &funds, stamp)).await
 }
 
 impl PackageOrder {
@@ -246,11 +249,14 @@ struct Including {
     blank: Draft,
     manifest: Manifest,
     subjects: HashSet<Subject>,
+    books: SavedBooks,
 }
 
 impl Including {
     /// Takes a certificate that this cluster made of the period, unless it names a fund that the package is not of.
-    fn admit(&self, nth: usize, text: &str, names: &mut FileNames) -> Result<Packed> {
+    ///
+    /// It also gives its name, if it is of other books than those that were saved.
+    fn admit(&self, nth: usize, text: &str, names: &mut FileNames) -> Result<(Packed, Option<String>)> {
         let refusal = |why: String| ApiError::invalid(format!("included file {}: {why}", nth + 1));
         let keys = Keys { chain: self.blank.chain.key, cluster: self.bound.view.access.cluster_keys.to_vec() };
         let signed = evidence::verify(text.as_bytes(), &keys).map_err(|why| refusal(why.to_string()))?;
@@ -270,7 +276,9 @@ impl Including {
             return Err(refusal(format!("it is of {:?}, which is not in this package", title(other))));
         }
         let whose = if let [only] = &subjects[..] { title(only) } else { format!("{} funds", subjects.len()) };
-        Packed::new(names.take(&format!("{INCLUDED} {} - {whose}", nth + 1)), None, text.as_bytes(), &signed)
+        let name = names.take(&format!("{INCLUDED} {} - {whose}", nth + 1));
+        let differs = signed.document().report.as_ref().is_some_and(|report| self.books.differ_from(report));
+        Ok((Packed::new(name.clone(), None, text.as_bytes(), &signed)?, differs.then_some(name)))
     }
 }
 

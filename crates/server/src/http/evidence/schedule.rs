@@ -5,14 +5,34 @@ use crate::http::error::Result;
 use api::rows::{BREAK_COLUMNS, Rows, text};
 use corvid::B256;
 use evidence::package::{BREAKS_TABLE, attachment_name};
-use evidence::{BreakList, ShownBreak};
+use evidence::{Answer, BreakList, Report, ShownBreak};
 use jiff::Timestamp;
 use query::{Csv, Stamp};
 use serde_json::json;
-use workpapers::{Compared, Row, RunRow, Schedule, State};
+use std::collections::{BTreeMap, BTreeSet};
+use workpapers::{Compared, Method, Row, RunRow, Schedule, State};
 
 /// A browser could not open a page with all of a large register's.
 const SHOWN_BREAKS: usize = 2000;
+
+/// The most funds that a run's sentence names.
+const NAMED_FUNDS: usize = 20;
+
+/// The SHA-256 of the books in each fund's last run of each kind.
+#[derive(Default)]
+pub struct SavedBooks(BTreeMap<(Compared, String), B256>);
+
+impl SavedBooks {
+    /// Whether a certificate has compared other books than those, for any of its funds.
+    pub fn differ_from(&self, report: &Report) -> bool {
+        let (compared, books) = match &report.answer {
+            Answer::Reconciliation { books_sha256, .. } => (Compared::Balances, books_sha256),
+            Answer::Transactions(it) => (Compared::Transactions, &it.books_sha256),
+            Answer::Holdings { .. } | Answer::Statement { .. } => return false,
+        };
+        report.funds.iter().filter_map(|fund| self.0.get(&(compared, fund.name.clone()?))).any(|saved| saved != books)
+    }
+}
 
 #[derive(Default)]
 pub struct Scheduled {
@@ -21,10 +41,18 @@ pub struct Scheduled {
     pub table: Option<Packed>,
     /// The name of each in the package, and its SHA-256.
     pub attachments: Vec<(String, B256)>,
+    pub books: SavedBooks,
 }
 
 impl Scheduled {
-    pub fn new(Schedule { runs, mut breaks, left_out, given_up }: Schedule, stamp: Stamp) -> Result<Self> {
+    pub fn new(
+        Schedule { runs, mut breaks, books, given_up }: Schedule,
+        funds: &BTreeSet<String>,
+        stamp: Stamp,
+    ) -> Result<Self> {
+        let lacking =
+            |compared| funds.iter().filter(|&it| !books.contains_key(&(compared, it.clone()))).cloned().collect();
+        let left_out = [Compared::Balances, Compared::Transactions].map(lacking);
         let list = BreakList { left_out, given_up, ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
@@ -38,14 +66,18 @@ impl Scheduled {
             .iter()
             .flat_map(|row| file_names(row).into_iter().zip(row.files.iter().map(|it| it.sha256)))
             .collect();
-        let states = [State::Open, State::Explained, State::Approved, State::Cleared];
-        let count = |state| (format!("{state:?}"), breaks.iter().filter(|row| row.state == state).count());
-        let counts = states.map(count).into();
+        let count = |state| (state_in_words(state), breaks.iter().filter(|row| row.state == state).count());
+        let counts = State::ALL.map(count).into();
         // Those that still need someone come first.
         breaks.sort_by_key(|row| row.state);
         let shown = breaks.iter().take(SHOWN_BREAKS).map(shown).collect();
         let list = BreakList { runs: runs.iter().map(in_words).collect(), counts, shown, ..list };
-        Ok(Self { list, table: Some(Packed::other(BREAKS_TABLE.into(), &csv.take())?), attachments })
+        Ok(Self {
+            list,
+            table: Some(Packed::other(BREAKS_TABLE.into(), &csv.take())?),
+            attachments,
+            books: SavedBooks(books),
+        })
     }
 }
 
@@ -53,13 +85,38 @@ fn file_names(row: &Row) -> Vec<String> {
     (1..).zip(&row.files).map(|(nth, file)| attachment_name(&format!("{} file {nth}", row.id), &file.name)).collect()
 }
 
-fn in_words(run: &RunRow) -> String {
-    let RunRow { register, saved_by, saved_at, books_sha256, .. } = run;
+fn state_in_words(state: State) -> String {
+    let name = state.name().replace('_', " ");
+    name[..1].to_uppercase() + &name[1..]
+}
+
+fn in_words((run, funds, set_aside): &(RunRow, Vec<String>, u64)) -> String {
+    let RunRow {
+        register,
+        saved_by,
+        saved_at,
+        books_sha256,
+        method: Method { by_wallet, window_days, zone, netting },
+        ..
+    } = run;
     let what = if run.basis.compared == Compared::Balances { "balances" } else { "transactions" };
-    let policy = run.policy.as_ref().map_or("exactly".into(), |policy| format!("under the policy {}", json!(policy)));
+    let whose = if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") };
+    let ways = [
+        Some(run.policy.as_ref().map_or("exactly".into(), |policy| format!("under the policy {}", json!(policy)))),
+        Some(if *by_wallet { "wallet by wallet" } else { "by fund" }.into()),
+        zone.as_ref().map(|zone| format!("with their dates in the zone {zone}")),
+        window_days.map(|days| format!("with a window of {days} days")),
+        netting.map(|netting| format!("with netting by {}", text(&json!(netting)))),
+        run.until_block.map(|block| format!("with movements through block {block}")),
+    ];
+    let ways = Vec::from_iter(ways.into_iter().flatten()).join(", ");
+    let set_aside =
+        if *set_aside > 0 { format!(" Differences that it set aside: {set_aside}.") } else { String::new() };
+    let verdict = " WARNING: its small differences together reach the threshold, so the books do not agree.";
     format!(
-        "In the register {register}, {saved_by} saved a run of {what} at {saved_at}. It compared the books with SHA-256 \
-         {books_sha256:x} {policy}."
+        "In the register {register}, {saved_by} saved a run of the {what} of {whose} at {saved_at}. It compared the books with \
+         SHA-256 {books_sha256:x} {ways}.{set_aside}{}",
+        if run.material_in_aggregate { verdict } else { "" }
     )
 }
 
@@ -73,7 +130,7 @@ fn shown(row: &Row) -> ShownBreak {
         id: row.id.to_string(),
         fund: row.finding.fund.to_string(),
         about: about.map(|(label, cell)| format!("{label}{}", text(cell))).collect(),
-        state: format!("{:?}", row.state),
+        state: state_in_words(row.state),
         note: api::inert(row.note.as_deref().unwrap_or_default()).into(),
         events: row.events.iter().map(ToString::to_string).collect(),
         files: file_names(row),

@@ -10,12 +10,12 @@ use admission::Account;
 use corvid::{Asset, B256, Height, Millis};
 use ledger::{PeriodName, Pin};
 use query::Bound;
-use reconciliation::{Amount, Materiality, transactions};
+use reconciliation::{Amount, Assessment, Class, Materiality, NamedWallets, transactions};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
-use workpapers::{Basis, Compared, Finding, MAX_RUN_BREAKS, Reader, Request, RunRow, Terms};
+use workpapers::{Basis, Compared, Finding, MAX_RUN_BREAKS, Method, Reader, Request, RunRow, Terms};
 
 /// What a break takes while it is matched, written and read back.
 const BREAK_BYTES: usize = 1 << 10;
@@ -78,6 +78,7 @@ pub struct Scope<'a> {
     pub matched: Option<Matching<'a>>,
     pub funds: BTreeSet<String>,
     pub materiality: Option<&'a Materiality>,
+    pub named_wallets: Option<&'a NamedWallets>,
 }
 
 /// The same for transactions.
@@ -86,18 +87,24 @@ pub struct Matching<'a> {
     pub question: &'a holdings::TransactionsQuestion,
     pub cut_offs: [Option<Millis>; 2],
     pub until_block: Height,
+    pub zone: &'a str,
 }
 
 impl Saving {
     /// `rows` may include differences that were set aside.
     pub async fn save(self, node: &Node, memory: &Account, scope: Scope<'_>, rows: &[impl Found]) -> Result<Saved> {
-        let (Self { register, request, addition, books_sha256 }, Scope { bound, matched, funds, materiality }) =
-            (self, scope);
+        let (
+            Self { register, request, addition, books_sha256 },
+            Scope { bound, matched, funds, materiality, named_wallets },
+        ) = (self, scope);
         if !bound.stamp().certified {
             return Err(ApiError::invalid("only a run of certified blocks can be saved"));
         }
+        let is_material_in_aggregate = materiality.and_then(Materiality::material_in_aggregate).is_some();
+        let is_break =
+            |it: &Assessment| it.is_break() || (is_material_in_aggregate && it.class.is_some_and(Class::is_small));
         // One too many is enough to be refused.
-        let breaks = || rows.iter().filter(|row| row.is_break()).take(MAX_RUN_BREAKS + 1);
+        let breaks = || rows.iter().filter(|row| is_break(row.assessment())).take(MAX_RUN_BREAKS + 1);
         let _held = memory.try_hold(memory.capped(breaks().count() * BREAK_BYTES) / 2)?;
         let findings = block_in_place(|| breaks().map(|row| row.finding(matched)).collect());
         let (edges, until_block) = matched.map(|it| (it.question.terms, it.until_block)).unzip();
@@ -113,13 +120,36 @@ impl Saving {
         };
         let booked_ms = edges.map(|it| it.after_ms.map_or(0, |after| after + 1)..=it.at_ms);
         let (is_final, policy) = (bound.is_final, materiality.map(|it| it.policy.clone()));
-        let terms = Terms { register, basis, funds, booked_ms, until_block, is_final, books_sha256, policy };
+        let method = Method {
+            by_wallet: named_wallets.is_some_and(|it| !it.summed),
+            window_days: edges.map(|it| it.window_days),
+            zone: matched.map(|it| it.zone.into()),
+            netting: edges.and_then(|it| it.netting),
+        };
+        let (set_aside, breaks_set_aside) = Default::default();
+        let terms = Terms {
+            register,
+            basis,
+            funds,
+            booked_ms,
+            until_block,
+            is_final,
+            books_sha256,
+            policy,
+            method,
+            set_aside,
+            breaks_set_aside,
+            is_material_in_aggregate,
+        };
         let words = format!(
             "save a run of block {} in the register {register}: books with SHA-256 {books_sha256:x}",
             bound.block
         );
         addition.entry.note_beside(node, &request.author.name, words).await?;
-        let decide = |reader: Reader, _: &_| reader.save(terms, findings);
+        let decide = |reader: Reader, _: &_| {
+            let set_aside = rows.iter().filter(|row| !is_break(row.assessment())).map(|row| row.finding(matched));
+            reader.save(terms, findings, set_aside)
+        };
         let reply = |reader: Reader| Ok(reader.saved(register).map(|(run, counts)| Saved { run, counts }));
         match node.workpapers.add(&request, BTreeMap::new(), decide, reply).await? {
             Some(saved) if (saved.run.basis, saved.run.until_block) == (basis, until_block) => Ok(saved),
@@ -131,7 +161,7 @@ impl Saving {
 
 /// A row of a reconciliation.
 pub trait Found: Sync {
-    fn is_break(&self) -> bool;
+    fn assessment(&self) -> &Assessment;
     fn finding(&self, matched: Option<Matching>) -> Finding;
 }
 
@@ -140,8 +170,8 @@ fn name_of(kind: impl Serialize) -> Box<str> {
 }
 
 impl Found for holdings::Break {
-    fn is_break(&self) -> bool {
-        self.assessment.is_break()
+    fn assessment(&self) -> &Assessment {
+        &self.assessment
     }
 
     fn finding(&self, _: Option<Matching>) -> Finding {
@@ -164,8 +194,8 @@ impl Found for holdings::Break {
 }
 
 impl Found for transactions::Break {
-    fn is_break(&self) -> bool {
-        self.assessment.is_break()
+    fn assessment(&self) -> &Assessment {
+        &self.assessment
     }
 
     fn finding(&self, matched: Option<Matching>) -> Finding {
