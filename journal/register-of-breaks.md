@@ -118,3 +118,19 @@ It costs the later entries of those registers too, since a run stores only what 
 
 Attachments may come to many gigabytes, so a backup is streamed, with each file on a line of its own. A restore cannot write packs, since their folder is named after a generation that does not exist yet.
 It leaves each file as an object of the new archive, and a query node moves them into the store under the writers' lease. For that, entries name an attachment by its SHA-256, and the head maps that to a file.
+
+## The second independent test
+
+The seven finds held. But the model had treated *what* was compared and forgotten *how*, and the tester got three more wrong packages in ten minutes.
+
+| Find | Cause | Fix |
+|---|---|---|
+| Three differences that together reach the threshold gave a package with no open break | Only rows that are breaks by themselves were saved | They are then saved as breaks, and the package warns |
+| The same books with `--sum-wallets`, a long `--window` or another `--zone` cleared breaks | A run kept none of those | A run keeps and shows them. A break is `cleared` only by other books or blocks, compared in the same way. Otherwise it is `set_aside` |
+| Two registers listed one difference twice, once at an old amount | The last run was taken in each register | It is taken in all. What only another register has is `superseded` |
+| Of two equal rows, the one that stayed took the other's approval | The oldest ID was kept | Those that stay are open |
+| `--if-version` let an explanation into another period's package | The version was carried from one basis to the next | It changes whenever a closed period is entered or left |
+| `verify` was silent on open breaks and lost entries. The page hid that a fund's transactions were never compared, and that an included certificate had other books | | Warnings, and a list for each kind |
+
+Leaving a break open until a run of its own method clears it was weighed too. But one run that forgot `--places` would then need thousands of explanations.
+Still open: after a restore of an older backup, a package does not warn that later entries are gone.

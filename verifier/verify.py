@@ -14,7 +14,7 @@ try:
     from checks.continuity import discontinuities
     from checks.document import Keys, read, verify
     from checks.history import check_no_conflict, is_one_log
-    from checks.package import verify_package, warning_of_breaks
+    from checks.package import verify_package, warnings_of_breaks
 except ImportError as missing:
     # Left to itself, Python would exit with the 1 that stands for a rejection.
     advice = "keep the folder checks beside this program, and install the packages blake3 and cryptography"
@@ -44,7 +44,7 @@ def main() -> int:
         try:
             document, *listed = verify_package(name, keys) if name.is_dir() else [verify(read(name), keys)]
             documents += [document, *listed]
-            said = warning_of_breaks(name) + claims(document, listed if name.is_dir() else None)
+            said = warnings_of_breaks(name) + claims(document, listed if name.is_dir() else None)
             lines.append(f"ACCEPTED: {name}\n{said}")
         except (OSError, MemoryError, UnicodeEncodeError) as error:
             print(f"error: cannot check {name}: {error}", file=sys.stderr)

@@ -103,11 +103,13 @@ def verify_package(folder: Path, keys: Keys) -> list[Json]:
     return documents
 
 
-def warning_of_breaks(folder: Path) -> str:
-    """Counts those that are not cleared, in a folder that has been checked."""
-    if not (folder / "breaks.csv").is_file():
-        return ""
-    with (folder / "breaks.csv").open(encoding="utf-8", newline="") as table:
-        counts = Counter(row.get("state") for row in csv.DictReader(table))
-    named = [f"{count} {ascii(state)[1:-1].replace('_', ' ')}" for state, count in counts.items() if state != "cleared"]
-    return f"  WARNING: breaks.csv has breaks: {', '.join(sorted(named))}.\n" if named else ""
+def warnings_of_breaks(folder: Path) -> str:
+    """How many are not cleared, and what the cluster warns of, in a folder that has been checked."""
+    table, warnings, lines = folder / "breaks.csv", folder / "breaks-warnings.txt", []
+    if table.is_file():
+        with table.open(encoding="utf-8", newline="") as rows:
+            counts = Counter(row.get("state", "").replace("_", " ") for row in csv.DictReader(rows))
+        if named := sorted(f"{count} {state}" for state, count in counts.items() if state != "cleared"):
+            lines.append(f"breaks.csv has breaks: {', '.join(named)}.")
+    lines += warnings.read_text(encoding="utf-8").splitlines() if warnings.is_file() else []
+    return "".join(f"  WARNING: {line.encode('unicode_escape').decode()}\n" for line in lines)

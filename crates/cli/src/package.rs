@@ -5,7 +5,7 @@ use super::client::{Call, read_upload};
 use super::download::download;
 use super::verify::{Failure, read_limited};
 use anyhow::{Context, Result, anyhow, ensure};
-use evidence::package::{BREAKS_TABLE, MANIFEST, is_file_name};
+use evidence::package::{BREAKS_TABLE, BREAKS_WARNINGS, MANIFEST, is_file_name};
 use evidence::{Claim, Keys, Rejection, Signed, Verdict};
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -70,7 +70,7 @@ pub async fn fetch(options: &Options, call: &Call, out: &Path) -> Result<(Verdic
         Failure::Error(error) => error,
     })?;
     keys.cluster.retain(|key| files.iter().any(|(_, file)| file.document().cluster_key == *key));
-    let of_breaks = warning_of_breaks(&folder)?;
+    let of_breaks = warnings_of_breaks(&folder)?;
     fs::rename(folder, absolute).with_context(cannot_write)?;
     let (_, manifest) = files.remove(0);
     let certificates = Vec::from_iter(files.iter().map(|(_, file)| file.verdict(None)));
@@ -79,8 +79,8 @@ pub async fn fetch(options: &Options, call: &Call, out: &Path) -> Result<(Verdic
     Ok((verdict, manifest, keys))
 }
 
-/// Counts those that are not cleared, in a folder that has been checked.
-pub fn warning_of_breaks(folder: &Path) -> Result<Option<String>> {
+/// How many are not cleared, and what the cluster warns of, in a folder that has been checked.
+pub fn warnings_of_breaks(folder: &Path) -> Result<Vec<String>> {
     #[derive(serde::Deserialize)]
     struct Row {
         state: String,
@@ -94,7 +94,10 @@ pub fn warning_of_breaks(folder: &Path) -> Result<Option<String>> {
     counts.remove("cleared");
     let counts =
         Vec::from_iter(counts.iter().map(|(state, count)| format!("{count} {}", api::inert(state).replace('_', " "))));
-    Ok((!counts.is_empty()).then(|| format!("{BREAKS_TABLE} has breaks: {}.", counts.join(", "))))
+    let counts = (!counts.is_empty()).then(|| format!("{BREAKS_TABLE} has breaks: {}.", counts.join(", ")));
+    let path = folder.join(BREAKS_WARNINGS);
+    let lines = if path.exists() { String::from_utf8(read_limited(&path)?)? } else { String::new() };
+    Ok(counts.into_iter().chain(lines.lines().map(|line| api::inert(line).into())).collect())
 }
 
 fn unpack(zip: File, folder: &Path) -> Result<()> {

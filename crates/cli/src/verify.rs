@@ -90,7 +90,7 @@ impl Verify {
                 let file = evidence::verify(&read_limited(path)?, &keys).map_err(|reason| Failure::of(path, reason))?;
                 found.push((path.clone(), file));
             }
-            let of_breaks = if path.is_dir() { package::warning_of_breaks(path)? } else { None };
+            let of_breaks = if path.is_dir() { package::warnings_of_breaks(path)? } else { Vec::new() };
             places.push((start..found.len(), path.is_dir(), of_breaks));
         }
         let (paths, files): (Vec<_>, Vec<_>) = found.into_iter().unzip();

@@ -11,6 +11,8 @@ pub const MANIFEST: &str = "manifest.json";
 pub const INDEX_PAGE: &str = "index.html";
 pub const INDEX_TABLE: &str = "index.csv";
 pub const BREAKS_TABLE: &str = "breaks.csv";
+/// A line for each thing that those rows do not show.
+pub const BREAKS_WARNINGS: &str = "breaks-warnings.txt";
 /// A package has it just if a closing balance of the period before is another under this period's lists.
 pub const OPENINGS_TABLE: &str = "openings.csv";
 

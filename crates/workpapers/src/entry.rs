@@ -136,6 +136,8 @@ pub struct Terms {
     /// Unless the comparison was exact.
     pub policy: Option<Policy>,
     pub method: Method,
+    /// The funds that it has compared wallet by wallet.
+    pub by_wallet: BTreeSet<String>,
     /// How many differences of each fund the policy has set aside.
     pub set_aside: BTreeMap<String, u64>,
     /// The register's earlier breaks that are among those.
@@ -144,11 +146,9 @@ pub struct Terms {
     pub is_material_in_aggregate: bool,
 }
 
-/// The choices that decide which differences can show at all.
+/// The choices that decide which differences of transactions can show at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Method {
-    pub by_wallet: bool,
-    /// The rest is of transactions.
     pub window_days: Option<u16>,
     pub zone: Option<String>,
     pub netting: Option<Netting>,
@@ -158,10 +158,11 @@ impl Terms {
     /// What has become of a break that a run under `earlier` found, and this one does not.
     ///
     /// It is cleared only if the books or the chain have changed, and nothing in the comparison could hide it.
-    pub(crate) fn fate_of(&self, id: BreakId, earlier: &Self) -> State {
+    pub(crate) fn fate_of(&self, id: BreakId, fund: &str, earlier: &Self) -> State {
         let rounding = |it: &Self| it.policy.as_ref().and_then(|policy| Some((policy.places?, policy.truncated)));
         let is_hidden = (self.books_sha256, self.basis) == (earlier.books_sha256, earlier.basis)
             || (&self.method, rounding(self)) != (&earlier.method, rounding(earlier))
+            || self.by_wallet.contains(fund) != earlier.by_wallet.contains(fund)
             || self.breaks_set_aside.contains(&id);
         if is_hidden { State::SetAside } else { State::Cleared }
     }

@@ -16,7 +16,7 @@ mod standing;
 mod tests;
 
 pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Method, Terms};
-pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, Schedule};
+pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, Schedule, ScheduledRun};
 pub use log::{ClosedPeriods, Request, Workpapers};
 pub use registers::{Closed, Reader, Registers, Saved};
 pub use sign_off::Named;

@@ -136,11 +136,24 @@ pub struct InPeriod {
     pub state: State,
 }
 
+/// A run, as far as it is about some chosen funds.
+#[derive(Debug)]
+pub struct ScheduledRun {
+    pub run: RunRow,
+    pub funds: Vec<String>,
+    /// How many of them it has compared wallet by wallet.
+    pub by_wallet: usize,
+    /// How many of their differences it has set aside.
+    pub set_aside: u64,
+    /// Whether it is the last of its kind for any of them.
+    pub is_last: bool,
+}
+
 /// The runs that have compared just one period, and their breaks.
 #[derive(Debug, Default)]
 pub struct Schedule {
-    /// Oldest first. Each has the chosen funds that it compared, and how many of their differences it set aside.
-    pub runs: Vec<(RunRow, Vec<String>, u64)>,
+    /// Oldest first.
+    pub runs: Vec<ScheduledRun>,
     pub breaks: Vec<Row>,
     /// The SHA-256 of the books in each fund's last run of each kind.
     pub books: BTreeMap<(Compared, String), B256>,
@@ -346,7 +359,10 @@ impl<'a> Reader<'a> {
             let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
             schedule.books.extend(own.iter().map(|fund| ((terms.basis.compared, fund.clone()), terms.books_sha256)));
             let set_aside = own.iter().filter_map(|fund| terms.set_aside.get(fund)).sum();
-            schedule.runs.push((self.run_row(run), own, set_aside));
+            let by_wallet = own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count();
+            let last = |fund: &String| self.registers.last_run(fund, &terms.basis, self.through);
+            let is_last = own.iter().filter_map(last).any(|it| it.origin.entry == run.origin.entry);
+            schedule.runs.push(ScheduledRun { run: self.run_row(run), funds: own, by_wallet, set_aside, is_last });
         }
         if !schedule.runs.is_empty() {
             schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));

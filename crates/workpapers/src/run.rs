@@ -79,7 +79,7 @@ impl<'a> Known<'a> {
         if !would_find(terms, &standing.finding, &finder.terms) {
             return (was.is_none() && !self.is_passed).then_some(Outcome::Passed);
         }
-        match terms.fate_of(self.id, &finder.terms) {
+        match terms.fate_of(self.id, &standing.finding.fund, &finder.terms) {
             fate if was == Some(fate) || was == Some(State::Cleared) => None,
             State::Cleared => Some(Outcome::Cleared),
             _ => Some(Outcome::SetAside),

@@ -185,7 +185,8 @@ impl Break {
         let mut runs = series.runs_of(basis, through);
         let last = runs.clone().next()?;
         let (finder, standing) = runs.find_map(|run| Some((run, self.found_in(run, through)?)))?;
-        let gone = (!Arc::ptr_eq(finder, last)).then(|| (last.terms.fate_of(id, &finder.terms), finder.clone()));
+        let gone =
+            (!Arc::ptr_eq(finder, last)).then(|| (last.terms.fate_of(id, &series.fund, &finder.terms), finder.clone()));
         Some((Standing { gone, ..standing.only_of(basis) }, last))
     }
 }

@@ -64,6 +64,7 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
         books_sha256: B256::ZERO,
         policy: None,
         method: Method::default(),
+        by_wallet: Default::default(),
         set_aside: Default::default(),
         breaks_set_aside: Default::default(),
         is_material_in_aggregate: false,
@@ -374,6 +375,7 @@ fn a_break_that_another_way_of_comparing_may_hide_is_set_aside_until_the_same_wa
     for (later, set_aside) in [
         (first.clone(), &[][..]),
         (other_books.clone(), &found),
+        (Terms { by_wallet: names(&["oak"]), ..other_books.clone() }, &[]),
         (Terms { policy: rounded, ..other_books.clone() }, &[]),
         (Terms { method: Method { window_days: Some(366), ..Method::default() }, ..other_books.clone() }, &[]),
     ] {

@@ -15,10 +15,8 @@ pub struct BreakList {
     pub shown: Vec<ShownBreak>,
     /// The package's funds whose balances no run has compared, and the same for transactions.
     pub left_out: [Vec<String>; 2],
-    /// The included reconciliations whose books are not those of their funds' last runs.
-    pub of_other_books: Vec<String>,
-    /// The first and the last of some lost entries that may have been about the period.
-    pub given_up: Vec<(u64, u64)>,
+    /// What the rows do not show.
+    pub warnings: Vec<String>,
 }
 
 pub struct ShownBreak {
@@ -42,20 +40,12 @@ impl BreakList {
         let headings = ["Break", "Fund", "Of", "State", "Explanation", "Explained by", "Approved by"];
         html! {
             h2 { "Breaks" }
-            @for (first, last) in &self.given_up {
-                p { strong {
-                    "WARNING: the entries " (first) " to " (last) " of the registers were lost, and were given up with those "
-                    "that built on them. Runs, explanations and approvals of this period may be missing here."
-                } }
-            }
+            @for line in &self.warnings { p { strong { "WARNING: " (line) } } }
             @if self.runs.is_empty() {
                 p { "No reconciliation of these funds was saved for just this period's blocks and versions." }
             } @else {
                 @for (what, funds) in ["balances", "transactions"].iter().zip(&self.left_out).filter(|it| !it.1.is_empty()) {
                     p { "No run has compared the " (what) " of these funds: " @for fund in funds { bdi.name { (fund) } ". " } }
-                }
-                @for name in &self.of_other_books {
-                    p { strong { "WARNING: " (name) " is of other books than the last run here, so these breaks are not its own." } }
                 }
                 ul { @for run in &self.runs { li { bdi { (run) } } } }
                 p {

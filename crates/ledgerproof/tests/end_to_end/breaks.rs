@@ -374,6 +374,7 @@ async fn no_way_of_comparing_clears_a_break_that_the_books_still_have() -> Resul
     let save = "reconcile own.csv --unit base --period Q2 --save r";
     ann.run(1, &format!("{save} --prices prices.csv --threshold 10")).await?;
     assert_eq!(ann.package("Oak", "Q2").await?, "B-1 9 open, B-2 9 open");
+    assert!(ann.run(0, "certify Oak --period Q2 --out small/").await?.contains("So the books do not agree."));
     assert!(
         ann.run(0, &format!("{save} --prices prices.csv --threshold 20")).await?.contains("Cleared: 0. Set aside: 2.")
     );
@@ -387,7 +388,7 @@ async fn no_way_of_comparing_clears_a_break_that_the_books_still_have() -> Resul
     assert!(ann.run(0, &format!("verify pack {}", ann.keys().await?)).await?.contains(warning));
     let page = fs::read_to_string(site.dir.join("pack/index.html"))?;
     for words in [
-        "wallet by wallet. WARNING: its small differences",
+        "wallet by wallet.",
         "Differences that it set aside: 2.",
         "exactly, by fund.",
         "is of other books",

@@ -181,13 +181,17 @@ async fn a_lost_file_of_entries_stops_only_the_packages_that_need_it_until_it_is
     assert_eq!(until("another fund's package", || admin.package("Elm", "Q2")).await?, "none");
     assert_eq!(admin.package("Oak", "Q1").await?, "none");
     until("a run", || async { admin.run(1, &save("elm")).await }).await?;
-    let (status, reply) = admin.post(0, "package", None, json!({"period": "Q2"}).to_string()).await?;
-    assert!(status == 503 && reply.to_string().contains("breaks give-up"), "{reply}");
+    let is_refused = || async {
+        let (status, reply) = admin.post(0, "package", None, json!({"period": "Q2"}).to_string()).await?;
+        require(status == 503 && reply.to_string().contains("breaks give-up"), reply.to_string())
+    };
+    until("the refusal of Oak's package", is_refused).await?;
 
     until("the loss to be known", || admin.run(0, "breaks give-up")).await?;
     admin.run(1, &save("oak")).await?;
     assert_eq!([admin.package("Oak", "Q2").await?, admin.package("Elm", "Q2").await?], ["B-3 5 open", "B-2 6 open"]);
-    admin.run(0, "certify Oak --period Q2 --out warned/").await?;
-    assert!(fs::read_to_string(it.dir().join("warned/index.html"))?.contains("WARNING: the entries 1 to 1"));
+    let said = admin.run(0, "certify Oak --period Q2 --out warned/").await?;
+    let page = fs::read_to_string(it.dir().join("warned/index.html"))?;
+    assert!([said, page].iter().all(|it| it.contains("WARNING: The entries 1 to 1")));
     Ok(())
 }

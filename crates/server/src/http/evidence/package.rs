@@ -21,7 +21,7 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
 use corvid::{B256, Height, Span};
-use evidence::package::{FileNames, INCLUDED, Manifest};
+use evidence::package::{BREAKS_WARNINGS, FileNames, INCLUDED, Manifest};
 use evidence::{Draft, IssueError, Keys, Preparation, Report};
 use futures::{FutureExt, StreamExt, stream};
 use holdings::{HoldingsError, Subject, long_work};
@@ -123,7 +123,11 @@ pub async fn package(
     })
     .await?;
     let (included, of_other_books): (Vec<_>, Vec<_>) = included.into_iter().unzip();
-    list.of_other_books = of_other_books.into_iter().flatten().collect();
+    let warning =
+        |name| format!("{name:?} is of other books than the last saved run, so the listed breaks are not its own.");
+    list.warnings.extend(of_other_books.into_iter().flatten().map(warning));
+    let lines = String::from_iter(list.warnings.iter().map(|line| format!("{line}\n")));
+    let warnings = (!lines.is_empty()).then(|| Packed::other(BREAKS_WARNINGS.into(), lines.as_bytes())).transpose()?;
     let (stamp, packer) = (
         bound.stamp(),
         Packer::new(
@@ -144,7 +148,8 @@ pub async fn package(
     });
     let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
     let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
-    let files = certificates.chain(stream::iter(table.into_iter().chain(restated)).map(Ok)).chain(attachments);
+    let files =
+        certificates.chain(stream::iter(table.into_iter().chain(warnings).chain(restated)).map(Ok)).chain(attachments);
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
     let export = Export::prepare(packer.pack(files.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(stamp, export.send("application/zip")))

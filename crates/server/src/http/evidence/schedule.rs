@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use query::{Csv, Stamp};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use workpapers::{Compared, Method, Row, RunRow, Schedule, State};
+use workpapers::{Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
 
 /// A browser could not open a page with all of a large register's.
 const SHOWN_BREAKS: usize = 2000;
@@ -53,7 +53,17 @@ impl Scheduled {
         let lacking =
             |compared| funds.iter().filter(|&it| !books.contains_key(&(compared, it.clone()))).cloned().collect();
         let left_out = [Compared::Balances, Compared::Transactions].map(lacking);
-        let list = BreakList { left_out, given_up, ..BreakList::default() };
+        let of_losses = given_up.iter().map(|(first, last)| {
+            format!(
+                "The entries {first} to {last} of the registers were lost, and were given up with those that built on them. So \
+                 this period's breaks may be missing, or stand as they did earlier."
+            )
+        });
+        let of_sums = runs.iter().filter(|it| it.is_last && it.run.material_in_aggregate).map(|it| {
+            let RunRow { register, saved_at, .. } = &it.run;
+            format!("In the run of {register} at {saved_at}, the small differences together reach the threshold. So the books do not agree.")
+        });
+        let list = BreakList { left_out, warnings: of_losses.chain(of_sums).collect(), ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
         }
@@ -90,20 +100,17 @@ fn state_in_words(state: State) -> String {
     name[..1].to_uppercase() + &name[1..]
 }
 
-fn in_words((run, funds, set_aside): &(RunRow, Vec<String>, u64)) -> String {
-    let RunRow {
-        register,
-        saved_by,
-        saved_at,
-        books_sha256,
-        method: Method { by_wallet, window_days, zone, netting },
-        ..
-    } = run;
+fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun) -> String {
+    let RunRow { register, saved_by, saved_at, books_sha256, method: Method { window_days, zone, netting }, .. } = run;
     let what = if run.basis.compared == Compared::Balances { "balances" } else { "transactions" };
     let whose = if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") };
     let ways = [
         Some(run.policy.as_ref().map_or("exactly".into(), |policy| format!("under the policy {}", json!(policy)))),
-        Some(if *by_wallet { "wallet by wallet" } else { "by fund" }.into()),
+        Some(match *by_wallet {
+            0 => "by fund".into(),
+            all if all == funds.len() => "wallet by wallet".into(),
+            some => format!("wallet by wallet for {some} of the funds"),
+        }),
         zone.as_ref().map(|zone| format!("with their dates in the zone {zone}")),
         window_days.map(|days| format!("with a window of {days} days")),
         netting.map(|netting| format!("with netting by {}", text(&json!(netting)))),
@@ -112,11 +119,9 @@ fn in_words((run, funds, set_aside): &(RunRow, Vec<String>, u64)) -> String {
     let ways = Vec::from_iter(ways.into_iter().flatten()).join(", ");
     let set_aside =
         if *set_aside > 0 { format!(" Differences that it set aside: {set_aside}.") } else { String::new() };
-    let verdict = " WARNING: its small differences together reach the threshold, so the books do not agree.";
     format!(
         "In the register {register}, {saved_by} saved a run of the {what} of {whose} at {saved_at}. It compared the books with \
-         SHA-256 {books_sha256:x} {ways}.{set_aside}{}",
-        if run.material_in_aggregate { verdict } else { "" }
+         SHA-256 {books_sha256:x} {ways}.{set_aside}"
     )
 }
 

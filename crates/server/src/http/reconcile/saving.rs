@@ -121,7 +121,6 @@ impl Saving {
         let booked_ms = edges.map(|it| it.after_ms.map_or(0, |after| after + 1)..=it.at_ms);
         let (is_final, policy) = (bound.is_final, materiality.map(|it| it.policy.clone()));
         let method = Method {
-            by_wallet: named_wallets.is_some_and(|it| !it.summed),
             window_days: edges.map(|it| it.window_days),
             zone: matched.map(|it| it.zone.into()),
             netting: edges.and_then(|it| it.netting),
@@ -137,6 +136,7 @@ impl Saving {
             books_sha256,
             policy,
             method,
+            by_wallet: named_wallets.iter().filter(|it| !it.summed).flat_map(|it| it.funds.clone()).collect(),
             set_aside,
             breaks_set_aside,
             is_material_in_aggregate,
