@@ -118,7 +118,7 @@ By the profile's settings the funds have about 360,000 rows, nine tenths of them
 
 ### The change
 
-While 64 or more members lack their sums, a question about one waits for them, and then takes the newer view (`holdings/src/coming_sums.rs`). A wait for every member that lacks sums would
+While 64 or more members lack their sums, a question about one waits for them, and then takes the newer view ([since replaced](sums-in-one-pass.md#waiting)). A wait for every member that lacks sums would
 delay a single new fund, whose direct sum is faster than its job. A wait for each question would delay all of them for minutes on a long chain, so a node has one deadline of 5 s.
 **Its effect on this benchmark has not been measured.** If the last runs and the jobs together take over 5 s, the remaining questions are summed directly as before.
 
