@@ -42,3 +42,5 @@ Six stores in three zones had 6M events, and four of them were restarted. Until 
 | A new disk's copies of the query log | The log, up to a tenth of the disk. Questions are answered meanwhile, but `/readyz` fails. |
 
 The runs' directories, the locator and funds' sums are read on demand.
+
+In one run of `harness cold` with 4M events, `restore` itself took 28 s, and six nodes had answered 10 s later. With a bucket, its roll call waits a fixed time for the lost cluster, so much of a restore's minute passes before any node starts.
