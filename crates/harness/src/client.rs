@@ -40,6 +40,8 @@ pub struct Client {
 pub struct Unread {
     pub status: u16,
     pub bytes: Vec<u8>,
+    /// Its `Server-Timing` header.
+    pub timing: Option<String>,
 }
 
 impl Unread {
@@ -251,7 +253,8 @@ impl Client {
         while let Some(part) = reply.chunk().await? {
             bytes.extend_from_slice(&part);
         }
-        Ok(Unread { status: reply.status().as_u16(), bytes })
+        let timing = reply.headers().get("server-timing").and_then(|it| it.to_str().ok()).map(str::to_owned);
+        Ok(Unread { status: reply.status().as_u16(), bytes, timing })
     }
 }
 

@@ -162,7 +162,7 @@ impl Question {
 
     pub fn outcome(&self, reply: Result<Unread>) -> Outcome {
         if let Self::Query { subject, .. } = self
-            && let Ok(Unread { status: 200, bytes }) = &reply
+            && let Ok(Unread { status: 200, bytes, .. }) = &reply
             && let Some(answer) = subject.read_list(bytes)
         {
             return answer.map_or_else(|error| Outcome::Malformed(format!("{error:#}")), Outcome::Answer);

@@ -68,6 +68,9 @@ pub struct Exchange {
     pub sent: Time,
     pub received: Time,
     pub outcome: Outcome,
+    /// The reply's `Server-Timing` header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,12 +126,12 @@ impl Recorder {
     pub async fn ask_due(&self, client: &Client, question: Question, due: Time) -> Outcome {
         let sent = now();
         let reply = question.send(client).await;
-        let received = now();
+        let (received, timing) = (now(), reply.as_ref().ok().and_then(|reply| reply.timing.clone()));
         // On this thread, the time that it takes would be added to other questions' latency.
         let read = tokio::task::spawn_blocking(move || (question.outcome(reply), question));
         let (outcome, question) = read.await.expect("any reply has an outcome");
         let url = client.url().into();
-        self.push(Entry::Exchange(Exchange { url, question, due, sent, received, outcome: outcome.clone() }));
+        self.push(Entry::Exchange(Exchange { url, question, due, sent, received, outcome: outcome.clone(), timing }));
         outcome
     }
 

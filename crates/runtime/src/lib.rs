@@ -3,8 +3,10 @@
 pub mod logs;
 pub mod stopping;
 mod threads;
+mod timing;
 
 pub use threads::{Pool, checked_cores, cores, lower_priority, most_cores};
+pub use timing::{Activity, Timing, Waiting, timed};
 
 use anyhow::{Context, Result};
 use std::net::SocketAddr;

@@ -56,7 +56,7 @@ impl Pool {
 
     /// If this is dropped before `work` has a thread, that never runs.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let mut task = JoinSet::new();
+        let (mut task, _waiting) = (JoinSet::new(), crate::Activity::Pool.begin());
         task.spawn_blocking_on(work, self.runtime().handle());
         task.join_all().await.remove(0)
     }

@@ -130,6 +130,7 @@ impl Local {
         if source.node == *self.name() {
             return self.read_here(source.copy, range).await;
         }
+        let _waiting = runtime::Activity::Peer.begin();
         let fetch = |range| async move {
             let read = Read { copy: source.copy, range };
             let reply = self.peers.transfer(&source.address, &read, &[], transfer, LONGEST_WAIT).await;

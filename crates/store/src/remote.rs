@@ -140,6 +140,7 @@ impl Remote {
     {
         let (node, signs) = attempts.0.last().expect("a node was chosen");
         self.calls.fetch_add(1, Relaxed);
+        let _waiting = runtime::Activity::Peer.begin();
         let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
         let mut there = Box::pin(ask(self.peers.clone(), address, call, signs.clone(), limit)).fuse();
         let doubt_if_silent = || {

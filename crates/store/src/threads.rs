@@ -59,6 +59,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 
 /// As [`blocking`], for work that mostly waits. It takes no permit, so a slow disk holds up no scan that computes.
 pub(crate) async fn uncounted<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let _waiting = runtime::Activity::Pool.begin();
     let task = match KIND.try_get() {
         Ok(_) => BACKGROUND.spawn(work),
         Err(_) => tokio::task::spawn_blocking(work),

@@ -44,6 +44,34 @@ pub fn worst_second(exchanges: &[&Exchange], start: Time) {
     }
 }
 
+/// Where the time went, by the nodes' own account: the means of the middle fifth of the answers, and of the slowest hundredth.
+///
+/// `outside` is the rest: the client, the network, the connection's threads and sending the reply.
+pub fn time_spent(exchanges: &[&Exchange]) {
+    let mut timed = Vec::from_iter(exchanges.iter().filter_map(|it| Some((it.received - it.due, it.timing.as_ref()?))));
+    timed.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let count = timed.len();
+    for (name, group) in [("typical", count * 2 / 5..count * 3 / 5), ("slowest 1%", count * 99 / 100..count)] {
+        let (group, mut means) = (&timed[group], BTreeMap::<_, [f64; 2]>::new());
+        for metric in group.iter().flat_map(|(_, header)| header.split(", ")) {
+            let value = |key| metric.split(';').find_map(|it| it.strip_prefix(key)?.parse().ok()).unwrap_or(0.0);
+            let [ms, rounds] = means.entry(metric.split(';').next().unwrap_or_default()).or_default();
+            *ms += value("dur=") / group.len() as f64;
+            *rounds += value("desc=") / group.len() as f64;
+        }
+        let whole = group.iter().map(|(seconds, _)| seconds * 1e3).sum::<f64>() / group.len() as f64;
+        let outside = whole - means.values().map(|[ms, _]| ms).sum::<f64>();
+        let part = |(name, [ms, rounds]): (&str, [f64; 2])| match name {
+            "peer" | "disk" => format!("{name} {ms:.1} in {rounds:.1} rounds"),
+            _ => format!("{name} {ms:.1}"),
+        };
+        let parts = Vec::from_iter(means.into_iter().filter(|(_, [ms, _])| *ms >= 0.05).map(part)).join(", ");
+        if !group.is_empty() {
+            println!("    {name} {whole:.1} ms: {parts}, outside {outside:.1}");
+        }
+    }
+}
+
 /// Each checkpoint's lag, by the second from `start` in which it was published.
 pub fn lags(entries: &[Entry], start: Time) {
     for entry in entries {

@@ -71,6 +71,7 @@ impl Bench<'_> {
         println!("{fault:?} {victim:?}: {}", Vec::from_iter(victims.iter().map(|node| &*node.name)).join(" "));
         println!("  before: {}", Latency::of(before.into_iter()));
         println!("  since: {}", Latency::of(after.iter().copied()));
+        breakdown::time_spent(&after);
         breakdown::worst_second(&after, began);
         breakdown::unanswered(after.iter().copied());
         if self.has_timeline {

@@ -1,5 +1,6 @@
 //! The load that a large cluster is built for: many analysts, who ask about funds, other wallets and transactions.
 
+use super::device::Device;
 use super::faults::{Bench, Fault, Victim};
 use super::{Setup, breakdown, caches::from_disk, measure, wallets};
 use crate::chain::Site;
@@ -103,22 +104,26 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     clients[0].certified(oracle.grid().through).await?;
     let sources = options.source.iter().map(|url| Rpc::new(url)).collect::<Result<_>>()?;
     let target = Target { sources, ..Target::of_oracle(&analysts(clients, options.users).await?, oracle) };
-    let (started, before) = (now(), wallets::cost(cluster)?);
+    let device = || cluster.and_then(|cluster| Device::under(&cluster.nodes[0].dir));
+    let (started, before, device_before) = (now(), wallets::cost(cluster)?, device());
     println!(
         "{} analysts ask {:.0} questions a second from {started:.3}, in Unix time",
         options.users,
         options.plan(oracle).rate
     );
-    let mut after = None;
+    let (mut after, mut device_after) = (None, None);
     // A node that was killed meanwhile has no CPU time to read, and the latencies still count.
-    let ended = async { super::sleep(options.seconds).await.map(|()| after = wallets::cost(cluster).ok().flatten()) };
+    let note_costs = |()| (after, device_after) = (wallets::cost(cluster).ok().flatten(), device());
+    let ended = async { super::sleep(options.seconds).await.map(note_costs) };
     let entries = measure(&options.plan(oracle), &target, oracle, ended).await?;
     for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
         println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
+        breakdown::time_spent(&group);
         breakdown::unanswered(group.into_iter());
     }
     let questions = Vec::from_iter(exchanges(&entries).filter(|it| is_timed(it)));
     println!("  {:>13}: {}", "all but scans", Latency::of(questions.iter().copied()));
+    breakdown::time_spent(&questions);
     breakdown::by_size(&questions, oracle);
     breakdown::worst_second(&questions, started);
     if options.timeline {
@@ -129,6 +134,9 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     if let Some(((cpu, _), (cpu_before, _))) = after.zip(before) {
         let each = (cpu - cpu_before) * 1e3 / questions.len() as f64;
         println!("  {each:.2} CPU-ms for each question, with the scans and the tip");
+    }
+    if let Some((after, before)) = device_after.zip(device_before) {
+        println!("  {}", after.since(&before, questions.len()));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ pub mod backfill;
 mod breakdown;
 mod caches;
 pub mod cold;
+mod device;
 mod faults;
 mod features;
 pub mod gap;

@@ -160,6 +160,7 @@ impl Singles<'_> {
         check(&entries, self.oracle).verdict()?;
         let name = format!("{name}, {}", self.cached.name());
         println!("{name}: {}", Latency::of(waits.iter()));
+        breakdown::time_spent(&Vec::from_iter(&waits));
         breakdown::unanswered(exchanges(&entries));
         Ok(after.zip(before).map(|((cpu, bytes), (cpu_before, bytes_before))| Each {
             name,

@@ -211,6 +211,7 @@ pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
     if pass.admitted.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
         drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));
+        let _waiting = runtime::Activity::Turn.begin();
         let turn = turns.admit(&user.name).await?;
         // An answer is charged once it is made, so none is begun while those before it fill the budget.
         node.engine.memory(&user.name).try_hold(0)?;

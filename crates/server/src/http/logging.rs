@@ -119,6 +119,7 @@ impl Entry {
 
     /// Must succeed before any of `response` is sent. A body of up to `whole_bytes` counts as given with its head.
     pub async fn record(self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
+        let _waiting = runtime::Activity::Log.begin();
         let sending = self.record_outcome(response, whole_bytes).await?;
         // Only now, since a note with no error and no second entry says that the change was made.
         self.0.lock().note.take().into_iter().for_each(|note| note.end(Ok(())));

@@ -51,7 +51,11 @@ pub async fn observe(
     next: Next,
 ) -> Response {
     let started = Instant::now();
-    let response = next.run(request).await;
+    let (mut response, timing) = runtime::timed(next.run(request)).await;
+    // A stranger is told nothing that could help to guess a token.
+    if response.status().is_success() {
+        response.headers_mut().insert("server-timing", timing.to_string().try_into().expect("it is ASCII"));
+    }
     requests.count(path.as_str(), response.status(), started.elapsed());
     response
 }

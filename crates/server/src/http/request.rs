@@ -64,7 +64,11 @@ impl FromRequestParts<Arc<Node>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self> {
         present(node, &parts.headers).await?;
-        let caller = Self::identify(node.ledger.confirmed_view().await?, &parts.headers)?;
+        let view = {
+            let _waiting = runtime::Activity::View.begin();
+            node.ledger.confirmed_view().await?
+        };
+        let caller = Self::identify(view, &parts.headers)?;
         super::admitting::take_turn(node, parts, &caller.user).await.map(|()| caller)
     }
 }

@@ -42,6 +42,7 @@ impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
         let mut cached = self.read_or_load(&copy, range.clone());
+        let _waiting = (!matches!(cached, Some(Ok(_)))).then(|| runtime::Activity::Disk.begin());
         if let Some(Err(_)) = cached {
             // The device is often done by the time that the task has begun its other reads.
             tokio::task::yield_now().await;
