@@ -5,7 +5,7 @@ use crate::tokens::Tokens;
 use crate::totals::{self, Page, Wanted};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings};
-use accounts::token_range::finest_of;
+use accounts::token_range::{FINEST, finest_of};
 use accounts::{Family, TokenRange};
 use corvid::{Address, Asset, Height, Span};
 use futures::future::BoxFuture;
@@ -31,6 +31,9 @@ static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
 
 /// Unless its rows tell better, a page's next range of tokens is about this many times those that it has read.
 const RANGE_GROWTH: usize = 2;
+
+/// More than a row usually takes in the stored sums, so that a page's first range of tokens is mostly enough.
+const STORED_ROW_BYTES: usize = 40;
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;
@@ -280,10 +283,8 @@ impl Asked {
         make: impl Fn((&Tokens, &Definition), &[Excerpt], Wanted) -> Result<Page<T>, Malformed> + Copy + Send + 'static,
     ) -> Result<Page<T>, HoldingsError> {
         let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
-        let (start, mut shard) = (finest_of(&first.token), self.shard_of(&first.token));
-        if self.bytes.is_none() {
-            shard = TokenRange { first: start, last: start, ..shard };
-        }
+        let (start, bytes) = (finest_of(&first.token), self.bytes_by_now());
+        let mut shard = self.range(start, bytes.map_or(0, |bytes| FINEST * limit * STORED_ROW_BYTES / bytes.max(1)));
         loop {
             let ((range, excerpts), tokens) =
                 futures::try_join!(self.first_tokens(shard, from_block), self.service.tokens(&self.as_of))?;
@@ -299,18 +300,25 @@ impl Asked {
                 return Ok(Page { rows, warnings, next: part.next });
             }
             let next = shard.last + 1;
-            if self.bytes.is_some() {
-                shard = *self.shards.iter().find(|it| it.first == next).expect("the shards have every token");
-                continue;
-            }
             // The rows so far tell how many more ranges are needed, unless the page began at the end of its first.
             let read = usize::from(next - start);
             let needed = ((limit + 1 - rows.len()) * read * 3 / 2).checked_div(rows.len()).unwrap_or(usize::MAX);
             let more =
                 if first == Asset::default() && !rows.is_empty() { needed } else { needed.min(read * RANGE_GROWTH) };
-            let last = next + more.min(usize::from(TokenRange::ALL.last - next)) as u8;
-            shard = TokenRange { first: next, last, ..shard };
+            shard = self.range(next, more);
         }
+    }
+
+    /// About how much it holds at the bound, were that to grow with the blocks.
+    fn bytes_by_now(&self) -> Option<usize> {
+        let share = (self.as_of.block + 1) as f64 / self.as_of.view.log.frontier.max(1) as f64;
+        self.bytes.map(|bytes| (bytes as f64 * share.min(1.0)) as usize)
+    }
+
+    /// The finest range `first`, and up to so many `more` of its shard.
+    fn range(&self, first: u8, more: usize) -> TokenRange {
+        let shard = *self.shards.iter().find(|it| first <= it.last).expect("the shards have every token");
+        TokenRange { first, last: first + more.min(usize::from(shard.last - first)) as u8, ..shard }
     }
 
     /// One token's page, with the count of all undecoded events.

@@ -22,7 +22,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use holdings::{Books, Cursor, Warnings};
+use holdings::{BalancesPage, Books, Cursor, Warnings};
 use import::BooksFile;
 use ledger::{Pin, warning};
 use query::{Ask, Bound, Extent, Extra, Stamp};
@@ -278,6 +278,10 @@ async fn get_holdings(
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         omits_items: bool,
     }
+    #[derive(Serialize)]
+    struct Next {
+        next: Option<String>,
+    }
     let omits_items = question.items == Some(false);
     if omits_items && (question.every.is_some() || question.token.is_some()) {
         return Err(ApiError::invalid("`items=false` cannot be used with `every` or `token`"));
@@ -319,8 +323,9 @@ async fn get_holdings(
         }
     };
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    let page = node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?;
-    stamped(&bound, &page.warnings, Marked { rest: &page, omits_items: cursor.omits_items() })
+    let BalancesPage { holdings, next, warnings } = node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?;
+    let own = Marked { rest: Next { next }, omits_items: cursor.omits_items() };
+    Ok(bounded(bound.stamp(), parts::page_of_balances((bound.stamp(), own), holdings, warnings)))
 }
 
 /// A page of a fund's balances by wallet, of one `token` or all.

@@ -34,6 +34,10 @@ pub fn render<T: Serialize>(rows: Vec<T>) -> Vec<u8> {
 
 /// The same for balances, of which there may be a million.
 pub fn balances(rows: Rows) -> Vec<u8> {
+    array_of_balances(rows)
+}
+
+fn array_of_balances(rows: impl ExactSizeIterator<Item = Holding>) -> Vec<u8> {
     let mut text = Vec::with_capacity(2 + rows.len() * ROW_BYTES);
     text.push(b'[');
     for row in rows {
@@ -82,6 +86,24 @@ struct Head<T> {
     own: T,
 }
 
+impl<T: Serialize> Head<T> {
+    /// The text up to the first row of `list`.
+    fn before(&self, list: &str) -> Vec<u8> {
+        let mut text = serde_json::to_vec(self).expect("a bound is plain data");
+        text.pop();
+        text.extend(format!(",\"{list}\":[").bytes());
+        text
+    }
+}
+
+/// As [`reply`] with one part.
+pub fn page_of_balances((stamp, own): (Stamp, impl Serialize), rows: Vec<Holding>, warnings: Warnings) -> Response {
+    let mut joiner = Joiner::default();
+    let rows = joiner.rows((array_of_balances(rows.into_iter()), warnings));
+    ([(CONTENT_TYPE, JSON)], [Head { stamp, own }.before("holdings"), rows, joiner.end(&stamp)].concat())
+        .into_response()
+}
+
 /// The bound, the fields of `own`, the rows under the name `list`, and the warnings.
 pub async fn reply(
     (stamp, own): (Stamp, impl Serialize),
@@ -93,9 +115,7 @@ pub async fn reply(
 ) -> Result<Response> {
     let is_large = parts.size_hint().0 >= MOST_PARTS_AHEAD;
     let place = is_large.then(|| PLACES.account(user).try_hold(1)).transpose()?;
-    let mut start = serde_json::to_vec(&Head { stamp, own }).expect("a bound is plain data");
-    start.pop();
-    start.extend(format!(",\"{list}\":[").bytes());
+    let mut start = Head { stamp, own }.before(list);
     let (first, second) = (parts.try_next().await?, parts.try_next().await?);
     let mut joiner = Joiner::default();
     start.extend(first.map(|part| joiner.rows(part)).unwrap_or_default());
