@@ -107,7 +107,9 @@ impl QueryLog {
         let (spool, clock) = (Spool::open(dir.clone(), gauge, timeouts.write)?, clock::Clock::new(clock, routes));
         let upkeep = archived::Upkeep::serve(dir, gauge, archive.clone(), routes);
         let (home, thread) = (Handle::current(), Threads::new("query-log", 1, || {})?);
-        let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts });
+        let open_requests = Arc::default();
+        let links =
+            Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts, open_requests });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
         let ((is_full, was_collected, has_failed, allowances, turned_away), turns) =
             (Default::default(), collect::Turns::new(timeouts.turn));

@@ -23,6 +23,8 @@ pub(crate) struct Links {
     pub upkeep: Upkeep,
     pub clock: Clock,
     pub timeouts: Timeouts,
+    /// Each request that is being answered holds a clone.
+    pub open_requests: Arc<()>,
 }
 
 impl Links {

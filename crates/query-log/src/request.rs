@@ -32,6 +32,8 @@ pub struct Request {
     charged: (usize, bool),
     /// Set if it is past that allowance. The text is then cut, and the request must not be answered.
     refusal: Option<String>,
+    /// It counts among the open ones from its first line on.
+    counted: Option<Arc<()>>,
 }
 
 /// Whether its user's allowance has room for its entry.
@@ -53,6 +55,7 @@ impl QueryLog {
             standing: Standing::Unknown,
             charged: (0, true),
             refusal: None,
+            counted: None,
         }
     }
 
@@ -108,6 +111,7 @@ impl Request {
     /// Sends the entry to its holders as `unfinished`, and waits for nothing. It then outlives this node.
     pub fn open(&mut self) {
         if let Some(record) = self.unfinished() {
+            self.counted = Some(self.log.links.open_requests.clone());
             self.send(&record);
         }
     }

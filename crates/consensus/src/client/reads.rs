@@ -27,8 +27,14 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// How long voters that are up have to vouch, before the reader looks at the record.
 const VOUCH_PATIENCE: Duration = Duration::from_millis(100);
 
+/// The same if the last round had to look. Those that failed it are most likely dead or starting, and not yet listed so.
+const SHORT_VOUCH_PATIENCE: Duration = Duration::from_millis(10);
+
 /// The pause before any reader calls a member that did not answer.
 const FAILURE_PAUSE: Duration = Duration::from_millis(25);
+
+/// While readers overlap, rounds begin no more often than this, so that more of them share one.
+const ROUND_INTERVAL: Duration = Duration::from_millis(3);
 
 /// Callers of [`ledger::Ledger::confirmed_view`], each waiting for a revision.
 pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Confirmed>>;
@@ -63,26 +69,41 @@ fn confirmed_by(positions: &[Position]) -> Option<&AppliedState> {
 /// close its connection. Its answer is too old for the next round.
 type Turns = BTreeMap<Option<String>, Arc<Mutex<()>>>;
 
+/// What one round tells the next.
+#[derive(Default)]
+struct LastRound {
+    /// The ledger was busy with an entry.
+    was_busy: bool,
+    /// Too few voters vouched in time.
+    has_looked: bool,
+}
+
 impl Consensus {
     /// One round serves every reader that came before it began. Later ones wait for the next.
     pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Confirmed>>) {
-        let (mut readers, mut turns, mut is_busy) = (Vec::new(), Turns::new(), false);
+        let (mut readers, mut turns, mut last) = (Vec::new(), Turns::new(), LastRound::default());
         while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            let (began, is_shared) = (Instant::now(), readers.len() > 1);
             self.is_confirming.store(true, Ordering::Relaxed);
-            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut is_busy)).await {
+            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut last)).await {
                 readers.drain(..).for_each(|reader| _ = reader.send(confirmed));
             }
             self.is_confirming.store(false, Ordering::Relaxed);
             readers.retain(|reader| !reader.is_closed());
+            if is_shared {
+                sleep_until(began + ROUND_INTERVAL).await;
+            }
         }
     }
 
     /// `None` if it has to begin again.
     ///
-    /// The voters suffice unless the ledger `is_busy` with an entry. So the leader, who would call them all again, is asked
+    /// The voters suffice unless the ledger is busy with an entry. So the leader, who would call them all again, is asked
     /// only if this round or the last found it so, or after a pause.
-    async fn confirm(self: &Arc<Self>, turns: &mut Turns, is_busy: &mut bool) -> Option<Confirmed> {
+    async fn confirm(self: &Arc<Self>, turns: &mut Turns, last: &mut LastRound) -> Option<Confirmed> {
+        let LastRound { was_busy: is_busy, has_looked } = last;
+        let vouch_patience = if *has_looked { SHORT_VOUCH_PATIENCE } else { VOUCH_PATIENCE };
         let (local, began, needs_leader) = (&self.local, Instant::now(), Arc::new(Notify::new()));
         std::mem::take(is_busy).then(|| needs_leader.notify_one());
         let (mut answers, mut positions) = (self.ask_all(turns, &needs_leader), Vec::<Position>::new());
@@ -116,7 +137,7 @@ impl Consensus {
             let are_enough_up = confirmed.is_vouched_for(|name| view.nodes.is_up(name) && !slow_peers.includes(name));
             drop(view);
             if are_enough_up {
-                sleep_until(began + VOUCH_PATIENCE).await;
+                sleep_until(began + vouch_patience).await;
                 confirmed.membership.nodes().for_each(|(_, member)| slow_peers.doubt(&member.name));
             }
             loop {
@@ -131,11 +152,11 @@ impl Consensus {
             sleep(LONGEST_PAUSE).await;
             None
         };
-        tokio::select! {
+        *has_looked = tokio::select! {
             biased;
-            vouched = by_voters => vouched?,
-            looked = by_record => looked?,
-        }
+            vouched = by_voters => vouched.map(|()| false)?,
+            looked = by_record => looked.map(|()| true)?,
+        };
         Some(Confirmed { generation: confirmed.generation, revision: confirmed.revision, recorded: confirmed.recorded })
     }
 

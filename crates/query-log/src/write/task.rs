@@ -24,6 +24,10 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long a line waits for two holders, before the spare one is given it too.
 const SPARE_AFTER: Duration = Duration::from_millis(4);
 
+/// While so many requests are open, the holders are called only at this interval, so that more lines share a call and a sync.
+const GROUPED_REQUESTS: usize = 3;
+const GROUP_INTERVAL: Duration = Duration::from_millis(3);
+
 /// How soon holders that have failed are tried again, if no others will do.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -88,19 +92,22 @@ impl Task {
     pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Message>) {
         let (mut ticks, mut messages) = (tokio::time::interval(TICK), Vec::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut spare_at = None;
+        let (mut spare_at, mut held_until) = (None, None);
         loop {
             tokio::select! {
                 biased;
                 Some(reply) = self.calls.next() => self.note_reply(reply),
                 _ = ticks.tick(), if self.current.is_some() => self.tick(),
                 Some(()) = OptionFuture::from(spare_at.map(sleep_until)) => self.current.iter_mut().for_each(Outgoing::catch_up),
-                received = queue.recv_many(&mut messages, 1024) => match received {
+                Some(()) = OptionFuture::from(held_until.map(sleep_until)) => held_until = None,
+                received = queue.recv_many(&mut messages, 1024), if held_until.is_none() => match received {
                     0 => return,
                     _ => {
                         // A zone may have come back since the last tick.
                         self.review_holders();
                         messages.drain(..).for_each(|message| self.accept(message));
+                        let is_busy = Arc::strong_count(&self.links.open_requests) > GROUPED_REQUESTS;
+                        held_until = is_busy.then(|| Instant::now() + GROUP_INTERVAL);
                     }
                 },
             }
