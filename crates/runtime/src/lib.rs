@@ -5,7 +5,7 @@ pub mod stopping;
 mod threads;
 mod timing;
 
-pub use threads::{Pool, checked_cores, cores, lower_priority, most_cores};
+pub use threads::{Pool, checked_cores, cores, lower_priority, most_cores, niceness};
 pub use timing::{Activity, Timing, Waiting, timed};
 
 use anyhow::{Context, Result};

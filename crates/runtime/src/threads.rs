@@ -1,6 +1,7 @@
 //! How many threads a process may keep busy, and the pools that have a lower priority than the rest.
 
 use anyhow::{Context, Result};
+use std::cell::Cell;
 use std::env;
 use std::num::NonZero;
 use tokio::runtime::{Builder, Runtime};
@@ -28,8 +29,18 @@ pub fn most_cores() -> usize {
     cores - cores / 4
 }
 
+thread_local! {
+    static NICENESS: Cell<i32> = const { Cell::new(0) };
+}
+
+/// What [`lower_priority`] was given on the calling thread.
+pub fn niceness() -> i32 {
+    NICENESS.get()
+}
+
 /// Makes the calling thread nicer. Only Linux gives each thread a niceness of its own.
 pub fn lower_priority(niceness: i32) {
+    NICENESS.set(niceness);
     if cfg!(target_os = "linux") {
         // It is refused only if the process is nicer already.
         rustix::process::setpriority_process(None, niceness).ok();

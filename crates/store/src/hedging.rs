@@ -40,8 +40,10 @@ impl Hedges {
             let is_first = hedge.is_none();
             let falls_silent = async {
                 let others = || if is_first { self.under_way.load(Relaxed) } else { 0 };
-                while let Some(left) = (self.least_silence * (1 + others())).checked_sub(silence(began.elapsed())) {
-                    tokio::time::sleep(left.min(self.least_silence).max(Duration::from_millis(1))).await;
+                while silence(began.elapsed()) <= self.least_silence * (1 + others()) {
+                    // The other hedges may end at any moment.
+                    let left = self.least_silence.checked_sub(silence(began.elapsed()));
+                    tokio::time::sleep(left.unwrap_or(self.least_silence / 8).max(Duration::from_millis(1))).await;
                 }
             };
             tokio::select! {
@@ -99,6 +101,13 @@ mod tests {
         assert_eq!(race(&hedges, &[(0, false), (99, true), (1, true)], 1).await, (Ok(vec![2]), 3));
         assert_eq!(race(&hedges, &[(3, true), (0, true), (99, true)], 2).await, (Ok(vec![1, 0]), 3));
         assert_eq!(race(&hedges, &[(5, false), (0, false)], 1).await, (Err(vec![1, 0]), 5));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hedge_that_ends_soon_holds_up_the_next_only_as_long() {
+        let hedges = Hedges::after(Duration::from_secs(8));
+        let ends = join_all((0..2).map(|_| race(&hedges, &[(99, true), (1, true)], 1))).await;
+        assert!(ends.iter().all(|&(_, end)| end <= 11), "{ends:?}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -34,7 +34,7 @@ const SUSPICION: Duration = Duration::from_secs(3);
 
 /// A thread moves about four times the bytes that one core seals. Bulk copies rank between questions and backfill.
 const CORES_PER_BULK_THREAD: usize = 3;
-const BULK_NICENESS: i32 = 5;
+pub(crate) const BULK_NICENESS: i32 = 5;
 
 const DISK_PROBLEM: &str = "disk";
 

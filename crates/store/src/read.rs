@@ -22,7 +22,7 @@ const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
 const UPKEEP_GRACE: Duration = Duration::from_secs(1);
 
 /// How long a short read waits for this node's own disk, before it is begun again with other copies at hand.
-const LOCAL_PATIENCE: Duration = Duration::from_millis(25);
+const LOCAL_PATIENCE: Duration = Duration::from_millis(80);
 
 /// How long a copy may send nothing, beyond a few times that.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -114,7 +114,9 @@ impl Local {
         let mut sources: Vec<_> = replicas
             .filter_map(|(is_former, replica)| {
                 let (node, is_here) = (view.nodes.get(&replica.node)?, replica.node == *self.name());
-                let rank = (!node.health.up && !is_here, is_former, self.is_suspect(&replica.node), !is_here);
+                // A node that is starting is asked before it has opened its disk.
+                let is_slow = self.is_suspect(&replica.node) || (is_here && self.disk.get().is_none());
+                let rank = (!node.health.up && !is_here, is_former, is_slow, !is_here);
                 let copy = Stored::named(replica.name, file);
                 Some((rank, Source::Store(Holder { node: replica.node.clone(), address: node.info.callee(), copy })))
             })

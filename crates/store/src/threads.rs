@@ -45,6 +45,11 @@ pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = 
     in_background(uncounted(scan)).await
 }
 
+/// Whether the caller gives way to look-ups, by [`in_background`] or by the priority of its thread.
+pub(crate) fn is_background() -> bool {
+    KIND.try_get().is_ok() || runtime::niceness() >= crate::node::BULK_NICENESS
+}
+
 /// The thread itself waits. A future could be given the last permit while its scan waits for one to poll it.
 fn with_scan_permit<T>(work: impl FnOnce() -> T) -> T {
     let _permit = futures::executor::block_on(tokio::task::unconstrained(SCAN_PERMITS.acquire()));

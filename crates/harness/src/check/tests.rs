@@ -13,7 +13,15 @@ const WITHHELD: Position = Position { block: 130, tx_index: 0, event_index: 2 };
 
 /// An exchange that takes a tenth of a second.
 fn exchange(sent: Time, question: Question, outcome: Outcome) -> Entry {
-    Entry::Exchange(Exchange { url: "n1".into(), question, due: sent, sent, received: sent + 0.1, outcome, timing: None })
+    Entry::Exchange(Exchange {
+        url: "n1".into(),
+        question,
+        due: sent,
+        sent,
+        received: sent + 0.1,
+        outcome,
+        timing: None,
+    })
 }
 
 fn watermark(sent: Time, block: u64, doctor: impl FnOnce(&mut Watermark)) -> Entry {
@@ -171,7 +179,8 @@ fn a_reply_with_a_repeated_or_missing_row_has_another_summary() {
     let summary = |blocks: &[u64]| {
         let rows: Vec<_> = blocks.iter().map(|&block| serde_json::json!([block, ORACLE.hash(block), 5, 5])).collect();
         let body = serde_json::json!({"certified": true, "block": 2, "block_hash": "", "rows": rows});
-        match question.outcome(Ok(crate::client::Unread { status: 200, bytes: body.to_string().into(), timing: None })) {
+        match question.outcome(Ok(crate::client::Unread { status: 200, bytes: body.to_string().into(), timing: None }))
+        {
             Outcome::Answer(answer) => Some(answer.summary),
             other => panic!("{other:?}"),
         }

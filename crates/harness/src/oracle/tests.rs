@@ -115,8 +115,11 @@ fn a_wallets_movements_and_statement_are_right_only_if_every_cell_is() -> Result
         let right = Outcome::Answer(oracle.answer(&subject, 4).unwrap());
         let is_right = |rows: &[Value]| {
             let body = json!({"certified": true, "block": 4, "block_hash": oracle.hash(4), list: rows});
-            Question::at(subject.clone(), 4).outcome(Ok(Unread { status: 200, bytes: body.to_string().into(), timing: None }))
-                == right
+            Question::at(subject.clone(), 4).outcome(Ok(Unread {
+                status: 200,
+                bytes: body.to_string().into(),
+                timing: None,
+            })) == right
         };
         assert!(is_right(&rows) && !is_right(&rows[1..]));
         for (nth, row) in rows.iter().enumerate() {

@@ -53,6 +53,7 @@ pub struct Admission {
     funds: Turns,
     new_funds: Turns,
     wallets: Turns,
+    movements: Turns,
     reports: Turns,
     state: Turns,
     breaks: Turns,
@@ -88,6 +89,7 @@ impl Admission {
             funds: brief("questions about funds"),
             new_funds: turns("questions about large funds that are still being summed"),
             wallets: brief("questions about wallets"),
+            movements: brief("pages of movements and events"),
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
             breaks: turns("questions about breaks"),
@@ -98,8 +100,11 @@ impl Admission {
     }
 
     fn kind(&self, view: &ledger::State, uri: &axum::http::Uri) -> Kind<'_> {
+        // Each of their rows takes reads of the stored events.
+        let lists_events = matches!(uri.path(), "/v1/movements" | "/v1/unexplained");
+        let [wallets, funds] = if lists_events { [&self.movements; 2] } else { [&self.wallets, &self.funds] };
         let turns_of = |(key, value): (Cow<str>, Cow<str>)| match &*key {
-            "wallet" => Some(&self.wallets),
+            "wallet" => Some(wallets),
             "fund" => holdings::is_being_summed(view, &value).then_some(&self.new_funds),
             _ => None,
         };
@@ -107,7 +112,7 @@ impl Admission {
             "/v1/sql" => Kind::Sql,
             "/v1/holdings" | "/v1/statement" | "/v1/movements" | "/v1/unexplained" | "/v1/console/balances" => {
                 let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-                Kind::Question(parameters.find_map(turns_of).unwrap_or(&self.funds))
+                Kind::Question(parameters.find_map(turns_of).unwrap_or(funds))
             }
             "/v1/holdings/wallets" | "/v1/console/movements.csv" | "/v1/console/wallets.csv" => {
                 Kind::Question(&self.reports)

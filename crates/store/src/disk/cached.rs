@@ -40,6 +40,16 @@ pub(super) fn read(_: &File, _: Range<u64>) -> Result<Vec<u8>, Miss> {
     Err(Miss::Unable)
 }
 
+/// Has the device read these bytes, and does not wait for them.
+#[cfg(target_os = "linux")]
+pub(super) fn start_loading(file: &File, range: &Range<u64>) {
+    rustix::fs::fadvise(file, range.start, (range.end - range.start).try_into().ok(), rustix::fs::Advice::WillNeed)
+        .ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn start_loading(_: &File, _: &Range<u64>) {}
+
 /// What follows a part of a file is mostly another column or fund. It is only advice, so a refusal is ignored.
 #[cfg(target_os = "linux")]
 pub(super) fn stop_reading_ahead(file: &File) {

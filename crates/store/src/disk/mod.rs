@@ -39,7 +39,7 @@ const SUMS_CACHE_BYTES: u64 = 64 << 20;
 /// What the cache spends on an entry beside the hashes.
 const SUMS_ENTRY_BYTES: u64 = 128;
 
-/// Threads that may be reading, and threads that may be writing bulk. A stuck disk can hold no more.
+/// Threads that may be reading for each kind of work, and threads that may be writing bulk. A stuck disk can hold no more.
 const READERS: usize = 64;
 const BULK_WRITERS: usize = 8;
 
@@ -80,8 +80,10 @@ pub(crate) struct Disk {
     pub strays: Strays,
     cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
     open_copies: open::OpenCopies,
+    saved_sums: open::SavedSums,
     loads: loading::Loads,
-    readers: Arc<Semaphore>,
+    /// For look-ups, and for background work.
+    readers: [Arc<Semaphore>; 2],
     bulk_writers: Arc<Semaphore>,
     created: Mutex<Vec<CopyName>>,
     damaged: Mutex<BTreeMap<(FileId, CopyName), String>>,
@@ -112,8 +114,9 @@ impl Disk {
             strays: Strays::default(),
             cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
             open_copies: open::open_copies(),
+            saved_sums: open::saved_sums(),
             loads: loading::Loads::start()?,
-            readers: Arc::new(Semaphore::new(READERS)),
+            readers: [READERS; 2].map(|count| Arc::new(Semaphore::new(count))),
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
             created: Mutex::default(),
             damaged: Mutex::default(),

@@ -1,14 +1,17 @@
 //! Reading local copies. No byte leaves unchecked, and a copy that fails twice running is noted for the ledger.
 
 use super::cached::Miss;
-use super::loading::Load;
+use super::loading::{BULK_BYTES, Load, MOST_BYTES};
 use super::{Disk, Stored, admitted, cached, direct};
 use crate::chunks::{self, Summer, Sums};
+use crate::threads::is_background;
 use bytes::Bytes;
 use corvid::B256;
 use ledger::CopyName;
+use runtime::Activity;
 use rustix::{buffer::spare_capacity, io::Errno};
 use std::{fs, io, ops::Range, sync::Arc};
+use tokio::sync::Semaphore;
 
 /// The sums of a copy up to this size are not saved: hashing it again costs less than one more file.
 const SMALL_BYTES: u64 = 512 << 10;
@@ -41,27 +44,49 @@ pub(crate) fn blames_the_disk(error: &io::Error) -> bool {
 impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
-        let mut cached = self.read_or_load(&copy, range.clone());
-        let _waiting = (!matches!(cached, Some(Ok(_)))).then(|| runtime::Activity::Disk.begin());
-        if let Some(Err(_)) = cached {
-            // The device is often done by the time that the task has begun its other reads.
-            tokio::task::yield_now().await;
-            cached = self.read_or_load(&copy, range.clone());
-        }
-        let cached = match cached {
-            Some(Ok(bytes)) => Some(bytes),
-            Some(Err(load)) => self.loads.wait(load).await.then(|| self.read_cached(&copy, range.clone())).flatten(),
-            None => None,
-        };
-        if let Some(bytes) = cached {
+        if let Some(bytes) = self.read_small(&copy, range.clone()).await {
             return Ok(bytes);
         }
+        let _waiting = Activity::Disk.begin();
         self.with_file(copy, move |disk, file| disk.read_from_disk(&copy, file, range.clone())).await
+    }
+
+    /// Without a thread of its own. Whatever goes wrong is left to the long way.
+    async fn read_small(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
+        let may_start = self.loads.may_start();
+        let first = if may_start { self.read_or_load(copy, range.clone())? } else { Err(self.load_of(copy, &range)?) };
+        let Err(mut load) = first else { return first.ok() };
+        let _waiting = (self.loads.note_miss(&range), Activity::Disk.begin());
+        if may_start {
+            // The device is often done by the time that the task has begun its other reads.
+            tokio::task::yield_now().await;
+        } else {
+            self.loads.wait(load).await.then_some(())?;
+        }
+        load = match self.read_or_load(copy, range.clone())? {
+            Ok(bytes) => return Some(bytes),
+            Err(load) => load,
+        };
+        self.loads.wait(load).await.then_some(())?;
+        self.read_or_load(copy, range)?.ok()
+    }
+
+    /// For a read that must wait its turn before it can even try the page cache.
+    fn load_of(&self, copy: &Stored, range: &Range<u64>) -> Option<Load> {
+        let least = chunks::covering_leaves(range, copy.bytes);
+        let range =
+            Some(least).filter(|it| !range.is_empty() && it.end - it.start <= MOST_BYTES.min(copy.bytes - 1))?;
+        Some(Load {
+            copy: self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?,
+            range,
+            sums: None,
+            is_started: false,
+        })
     }
 
     /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
     pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
-        self.read_or_load(copy, range)?.ok()
+        self.loads.may_start().then(|| self.read_or_load(copy, range)?.ok()).flatten()
     }
 
     /// [`Disk::read_cached`], which tells if it only has to wait for the device.
@@ -75,21 +100,25 @@ impl Disk {
         let sums = self.cached_sums.get(&copy.hash)?;
         let open = self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?;
         let end = chunks::list_bytes(copy.bytes) + chunks::leaves_of(&(0..copy.bytes), copy.bytes).end;
-        let read_saved = |range: Range<u64>| match open.read_sums(range.clone(), end) {
-            // These vouch for nothing. They have the device load just the leaves meanwhile, and not whole chunks.
-            Err(Miss::Loading(_)) => Some(vec![0; range.count()].into()),
-            saved => saved.ok(),
+        let mut loading_sums = None;
+        let read_saved = |range: Range<u64>| match self.read_sums(&open, range, end) {
+            Err(Miss::Loading(range)) => {
+                loading_sums = Some(range);
+                // The device loads the leaves' bytes meanwhile.
+                cached::read(&open.file, least.clone()).and(Err(Miss::Loading(least)))
+            }
+            saved => Ok(saved.ok()),
         };
         match read_checked(copy, &sums, range, |range| cached::read(&open.file, range), read_saved) {
             Ok(bytes) => bytes.map(Ok),
-            Err(Miss::Loading(range)) => Some(Err(Load { copy: open, range })),
+            Err(Miss::Loading(range)) => Some(Err(Load { copy: open, range, sums: loading_sums, is_started: true })),
             Err(Miss::Unable) => None,
         }
     }
 
     fn read_from_disk(&self, copy: &Stored, file: &fs::File, range: Range<u64>) -> Result<Bytes, ReadError> {
         if chunks::covering_leaves(&range, copy.bytes) == (0..copy.bytes) {
-            let bytes = read_at(file, 0..copy.bytes)?;
+            let bytes = self.read_in_turns(file, 0..copy.bytes)?;
             return check_whole(copy, Sums::of(&bytes)).map(|_| part(bytes, 0, range));
         }
         cached::stop_reading_ahead(file);
@@ -98,10 +127,24 @@ impl Disk {
             copy,
             &sums,
             range.clone(),
-            |it| read_at(file, it),
-            |it| self.read_saved(copy, it).map(Bytes::from),
+            |it| self.read_in_turns(file, it),
+            |it| Ok(self.read_saved(copy, it).map(Bytes::from)),
         )?;
         bytes.ok_or_else(|| ReadError::Damaged(format!("bytes {range:?} have changed")))
+    }
+
+    /// Bulk reads give way to look-ups.
+    fn read_in_turns(&self, file: &fs::File, range: Range<u64>) -> Result<Vec<u8>, ReadError> {
+        if !self.loads.is_contested() || (is_short(&range) && !is_background()) {
+            return read_at(file, range);
+        }
+        cached::stop_reading_ahead(file);
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        for piece in chunks::pieces(range, BULK_BYTES) {
+            let _turn = self.loads.bulk_turn();
+            bytes.extend(read_at(file, piece)?);
+        }
+        Ok(bytes)
     }
 
     /// Checks every byte, as the device has it where the file system can read past its cache.
@@ -122,7 +165,11 @@ impl Disk {
     /// The hash of whatever is under `name`, read as [`Disk::verify`] reads.
     pub async fn hash(&self, name: CopyName) -> io::Result<B256> {
         let path = self.path(name);
-        admitted(Some(&self.readers), move || Ok(scan_device(&fs::File::open(path)?)?.file_hash())).await
+        admitted(Some(self.readers()), move || Ok(scan_device(&fs::File::open(path)?)?.file_hash())).await
+    }
+
+    fn readers(&self) -> &Arc<Semaphore> {
+        &self.readers[usize::from(is_background())]
     }
 
     async fn with_file<T: Send + 'static>(
@@ -131,7 +178,7 @@ impl Disk {
         work: impl Fn(&Disk, &fs::File) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let disk = self.clone();
-        admitted(Some(&self.readers), move || {
+        admitted(Some(self.readers()), move || {
             let attempt = || work(&disk, &fs::File::open(disk.path(copy.name))?);
             let result = attempt().or_else(|_| attempt());
             if let Err(ReadError::Damaged(cause)) = &result {
@@ -181,13 +228,13 @@ fn read_checked<E>(
     sums: &Sums,
     range: Range<u64>,
     read: impl Fn(Range<u64>) -> Result<Vec<u8>, E>,
-    read_saved: impl FnOnce(Range<u64>) -> Option<Bytes>,
+    read_saved: impl FnOnce(Range<u64>) -> Result<Option<Bytes>, E>,
 ) -> Result<Option<Bytes>, E> {
     let (least, whole) = (chunks::covering_leaves(&range, copy.bytes), chunks::covering(&range, copy.bytes));
     let (Range { start, end }, list) = (chunks::leaves_of(&least, copy.bytes), sums.chunks.len() as u64);
     let leaves = match sums.leaves.is_empty() {
         _ if least == whole || !is_short(&least) => None,
-        true => read_saved(list + start..list + end),
+        true => read_saved(list + start..list + end)?,
         false => Some(sums.leaves.slice(start as usize..end as usize)),
     };
     if let Some(leaves) = leaves {

@@ -1,6 +1,7 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
 use super::direct::{self, LEAST_FILE_BYTES, WRITE_BYTES};
+use super::loading::BULK_BYTES;
 use super::space::Claim;
 use super::{Disk, Stored, admitted};
 use crate::Priority;
@@ -158,18 +159,25 @@ impl Batch {
     /// Unless `bytes` end a file, they must end one of its blocks.
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(mut current) = self.next_unfinished()? {
-            let (now, later) = bytes.split_at(bytes.len().min(current.bytes_left as usize));
+            let gives_way = current.is_direct && self.disk.loads.is_contested();
+            let most = current.bytes_left.min(if gives_way { BULK_BYTES } else { u64::MAX });
+            let (now, later) = bytes.split_at(bytes.len().min(most as usize));
+            let turn = gives_way.then(|| self.disk.loads.bulk_turn());
             self.disk.health.writing(now.len() as u64, || {
                 if current.is_direct { direct::append(&current.file, now) } else { current.file.write_all(now) }
             })?;
+            drop(turn);
             self.disk.health.hold(|held| held + now.len() as u64);
             self.claim.iter_mut().for_each(|claim| claim.spend(now.len() as u64));
             current.bytes_left -= now.len() as u64;
             if current.bytes_left > 0 {
                 self.current = Some(current);
-                return Ok(());
+                if later.is_empty() {
+                    return Ok(());
+                }
+            } else {
+                self.finish(current)?;
             }
-            self.finish(current)?;
             bytes = later;
         }
         if bytes.is_empty() { Ok(()) } else { Err(io::Error::other("the bytes are more than their files'")) }
