@@ -143,6 +143,7 @@ found it, its cause, the fix and the wrong guesses.
 - [encoded-aggregates](encoded-aggregates.md): sums on runs, IDs and 128-bit amounts
 - [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
 - [account-reads](account-reads.md): the tip without index files, one rule for long scans, and emitters without keepers
+- [movements](movements.md): a row by its position, what busy wallets and exports still cost, and SQL by party without the locator
 - [table-of-emitters](table-of-emitters.md): why one worker reads the lists of emitters for all, and no question reads them on demand
 - [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator
 - [slow-nodes](slow-nodes.md): going round a node that is slow but alive

@@ -63,6 +63,8 @@ machines.** Each worker reports each contract once, so a node that keeps up with
 
 ## SQL still uses the locator
 
+*It [no longer does](movements.md#sql).*
+
 A filter on `transfers` by sender or recipient could find its blocks here. A scan costs by its pages, so we counted those, for a sixteenth of the wallets in the last 16 segments.
 
 | Pages to read | dense | million-contracts |
