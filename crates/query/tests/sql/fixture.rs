@@ -170,18 +170,11 @@ impl Cluster {
             let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
             let idle = locator::Config::default();
             let locator = Locator::start(idle, ledger.clone(), disk.clone(), peers.clone(), &mut routes);
-            // It reads by itself, which other tests would count.
-            let mut start = || {
-                accounts::Reader::start(
-                    Default::default(),
-                    ledger.clone(),
-                    disk.clone(),
-                    locator.clone(),
-                    peers.clone(),
-                    &mut routes,
-                )
-            };
-            config.accounts = has_accounts.then(&mut start);
+            // It reads in the background, and keeps small runs whole. So it has no part in a disk's counts and stalls.
+            let (files, own) = (disk.files.clone(), locator.clone());
+            let start =
+                || accounts::Reader::start(Default::default(), ledger.clone(), files, own, peers.clone(), &mut routes);
+            config.accounts = has_accounts.then(start);
             config.locator = Some(locator);
             let engine = Engine::start(config, ledger, disk.clone(), peers, &mut routes).unwrap();
             nodes.push(Node { engine, disk, server: routes.serve(listener, &credentials).unwrap() });
@@ -233,7 +226,7 @@ impl Cluster {
             accounts::Upkeep::start(config.clone(), ledger.clone(), cluster.store.clone());
         }
         let mut view = cluster.ledger.view();
-        while accounts::backlog(&view) > 0 {
+        while view.accounts.of(accounts::Family::Balances).uncovered(Span::new(0, W + 1)).next().is_some() {
             view = cluster.ledger.view_after(view.revision).await;
         }
         cluster
