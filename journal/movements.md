@@ -32,6 +32,8 @@ The index gave a row's block and amount, although its leg has the position. So a
 
 The new program's figures are of another backfill of that chain, with other runs. On the old one's files, the zero address took 410 reads. A page takes two serial rounds of calls, as it did.
 
+`harness wallets --events 20000000 --seed 6021` checks every answer. In one run each, without idle work, the median wallet went from 26 to 15 CPU-ms, the 99th percentile from 27 to 17, and the busiest from 113 to 68.
+
 In this format the least is three reads a row, and one more for their saved leaves. The median page is at that. Its profile is flat: hashing, clearing and copying are each about 5%.
 With 4,000 questions a second on one disk, movements still queue for it.
 
