@@ -75,7 +75,25 @@ No run had shown it, since on one machine that shard has 100 MB, and the run at 
 | Stream the shard through the disk | One thread would still take minutes, and two stores would hold 100 GB of it at full size |
 | Cut a busy account by its lanes into several shards | The right one at 100B events. It changes the format and every reader |
 
+## Against 0.6.0
+
+`harness backfill` at 100M events on 32 idle EPYC cores with one disk, in turn, for the seeds 9302 to 9304. This is 51bc7d27, which also has the new jobs for funds' sums, and still has transfers' parties in the locator.
+Every answer was right. **Both targets are missed, and the dense profile has not moved.**
+
+| | 0.6.0 | 51bc7d27 | Ratio of medians | At 5b27cc19 |
+|---|---|---|---|---|
+| Dense, thousand events per CPU-second | 1,076, 1,065, 1,045 | 683, 692, 749 | 0.65 | 0.64 |
+| `million-contracts` | 1,089, 1,046, 986 | 566, 644, 672 | 0.62 | 0.40 |
+| Bytes an event: dense; `million-contracts` | 44; 51 | 69; 85 | | |
+| Seconds from W to all holdings, dense | 0.6, 1.5, 0.6 | 18, 16, 15 | | 4 |
+| Peak memory of all nodes, GiB | 4.5 to 4.8 | 14 to 16 | | |
+
+The gain with a million contracts is probably the sums' for the most part. **Larger runs were not timed by themselves, and look like a loss here.** With 384 MiB a core a node holds all its legs until W, and then writes them
+to the one disk while questions wait. The whole run is no longer than before, but it touches three times 0.6.0's memory. That machine was not profiled, so about 450 ns of the difference are measured only in sum.
+
 ## What stands in the way
+
+The next step is to profile that run, and to time it with runs of 128 MiB a core. If those win, only [interim runs](../docs/internals/accounts.md#writing) should be larger.
 
 1. **At 100B events a wallet would be sought in about 100 runs**, until busy accounts are cut by lanes.
 2. The profile is flat. After the change no function of the index has over 30 ns, and sealing's largest is the content hash, with 55. Reading back in vectors, from columns, might save 25 ns, and needs another format.
