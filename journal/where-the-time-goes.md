@@ -87,3 +87,82 @@ Even a wallet with no events got `not_ready`, because every node was still readi
 At W, 3.4B events had no run. We first guessed that legs had been dropped, and then that this is just what 96 nodes hold in memory. Reading the code gave a third cause: each write went to the heavier family, so the other starved.
 
 When 15 of the 18 sources were then destroyed, W stalled for 10 to 25 s at a time, probably because the tip kept asking silent ones.
+
+## The second run: it answers, and still does not finish
+
+Between the runs, first runs came to stay with their writers, merges were bounded, sums began to wait for the merges, questions stopped scanning vast holes, and the emitters were stored once. The build was 77238ad1 with the changes up to dfed86f0 that concern serving,
+again incremental. It lacked 10b739db, and the locator still had transfers' parties. There were 14 sources. The cluster was held for 23 minutes, which is 172 core-hours.
+
+**W covered history after 273 s, and wallets and nearly all funds were answered by 610 s. But the sums of the busiest funds never ended, so the main job has no time.** At 880 s, when we emptied the disks, 134 of their jobs were left.
+Had the clock stopped at 591 s, when the first wave of sums ended, a core would have made 49,000 events a second. That is ten times the limit, and a third of the target. No answer of the question loads was wrong. The closing answers were never judged, since that waits for the last.
+The withheld event was listed after 8.7 s, which also misses its target. An event took 78 bytes once merged, and 80 with the sums.
+
+| Phase | Half of the nodes had finished | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| Fetching, sealing and storing ranges | 235 s | 251 s | 272 s | Single writes of copies, of up to 100 s |
+| First runs, and the first merges | 351 s | 367 s | 389 s | About 30 nodes had taken no range since a machine was destroyed, though they were 25 to 70% idle. They probably had no room, because a write of a run was stuck. The cause was not found |
+| The other merges | 423 s | About 440 s | 497 s | More work: one node had the last five shards, at the same time, and lost a quarter of its time to its host. They are probably the zero address's, of 1 GB each |
+| Funds' sums, first wave | About 577 s | About 590 s | About 600 s | The second wave had begun |
+| The busiest funds' sums | Never | | | Waiting for others: all read from the same three stores |
+
+| Machines | Computing | Tunnels | Taken by the host | Idle | Waiting for the disk |
+|---|---|---|---|---|---|
+| Nodes, until 90% had stored their ranges | 33% | 23% | 14% | 30% | 0.6% |
+| The bucket, until then | 26% | 26% | 13% | 34% | 0.7% |
+| Nodes, from then until 896 s | 19% | 14% | 11% | 56% | 0.5% |
+
+| A range's stage | Median | Slowest 1% | Share of the ranges' time |
+|---|---|---|---|
+| Asking for a lease | 24 ms | 8.6 s | 3% |
+| Fetching and sealing | 3.2 s | 8.6 s | 51% |
+| Writing copies | 1.7 s | 22.9 s | 45% |
+| Committing | 25 ms | 0.14 s | 1% |
+
+Until W a node now sent 180 bytes an event, in place of 314, and its async threads fell from 10.9% to 3.8%. **But W came no sooner, because the machines had gone from busy to waiting.** They stored 53M events a second until a third of them stood still, and hardly fewer afterwards.
+So something that they share set the pace, perhaps the slowest machines of the bucket, of which the busiest was 72% busy. That was not measured. After W the phases ran one after another, each with a tail in which over 90 nodes were idle.
+
+**Stores ran out of memory.** The second wave was 146 jobs, each for some blocks of the few funds with the hottest wallets. The three stores that have those wallets' shards grew from 5 to 12 GB. One process died, and two nodes were then counted as down for over a minute. The cause, by reading only: `seek_all` in `accounts/src/read/runs.rs`
+bounds how many seeks run at once, but not the replies that it has collected. A job's 32 MiB bound is on its worker, and nothing adds those up on the holder.
+
+### Questions
+
+`harness mixed` asked 2,000 questions a second from second 712, while those jobs ran, and left out the three swollen stores. Funds were asked for their whole holdings without items. First pages could not be learnt, since that needs every fund. So the busiest wallets were only the sample's.
+
+| Question | Typical | Slowest 1% | Of the typical one | Unanswered |
+|---|---|---|---|---|
+| A fund | 32 ms | 0.4 s | 2 computing, 10 confirming the view, 7 for the query log, 7 to and from the client | 4 of 15,855 |
+| Another wallet | 47 ms | 1.5 s | 4 computing, 17 for one round of its holders, 10 for the view, 7 for the log, 7 for the client | 1 of 15,905 |
+| A transaction | 55 ms | 1.2 s | 7 computing, 9 for holders, 8 for the view, 7 for the log | None of 3,948 |
+| 100 movements | 171 ms | 7.9 s | 13 computing, 118 for holders | 4 of 1,941 |
+
+The limit for a wallet is four round trips of 2 ms and 2 ms of computing. It does take one round of reads at this size, but each round takes 7 to 17 ms. The slowest 1% spent over 90% of their time waiting for a holder, probably a swollen one. Lag was at most 0.18 s.
+
+### A zone lost, a restart and a restore
+
+The same load then went to the other two zones. One zone was cut off in second 21, and its nodes were killed in second 38. All others were killed in second 58, and started 4 s later.
+
+| Seconds | Median | p99 | Unanswered | Worst lag |
+|---|---|---|---|---|
+| 0 to 20, healthy | 26 to 50 ms | 0.4 to 1.1 s | 1 of 41,000 | 0.11 s |
+| 21 to 25, cut off | Up to 0.74 s | Up to 8.3 s | 0.2% | 0.58 s |
+| 26 to 41 | 62 to 174 ms | 1.9 to 8.8 s | 0.3% | 0.36 s |
+| 42 to 57 | 62 to 86 ms | Over 10 s | 2% | 0.09 s |
+| 58 to 90, the restart | | | 83% | 28 s |
+
+So a lost zone costs 0.2 to 2% of the answers, where 0.5.0 lost 24 to 76%. Some were refusals of nodes that were short of memory, and the last row's worst seconds include questions that the kill cut short. `status` had said that the stores were too small to lose a zone, by 228 GiB.
+After the restart W moved again in 28 s. The nodes long reached no leader, and the client ran out of its 20,000 sockets, so the time until every kind was served is not known. It was over 20 s.
+
+Every disk was then emptied and every source stopped. `restore --accept-missing-blocks` took 34 s, of which 25 are its roll call. Within 41 s of the nodes' start the old W was back and 20 users had been added. Our time limit then ended the load before it had printed, so no answer after the restore was judged.
+Imports, and the fund of a million wallets, were not run.
+
+## What stands in the way
+
+In the order of the seconds that each cost in the second run:
+
+1. **A hot wallet's sums come from one place.** They must be read in order, by few jobs at a time, within a bound on each holder's memory. Or a fund could keep such a wallet apart, as it does a shared one, and use the index's saved sums.
+2. **Phases wait for one another's tails,** for about 320 s after W. The zero address should be merged in pieces, and sums should begin with the runs that are done.
+3. **A stuck write stops a worker.** A third of the nodes stood still, and single writes took 100 s. A slow write should go elsewhere.
+4. **Bytes.** The bucket takes 128 bytes an event and the nodes send over 300 in all, against the limit's 66 and 132, since every leg is stored twice.
+5. **A restart under load finds no leader** for about 25 s, as in 0.5.0.
+
+No larger run can tell more until the first three are fixed.
