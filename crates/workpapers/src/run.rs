@@ -126,7 +126,7 @@ impl<'a> Group<'a> {
         let mut by_amount = BTreeMap::<_, Vec<Known>>::new();
         self.known.drain(..).for_each(|it| by_amount.entry(&it.finding().difference.0).or_default().push(it));
         for (amount, twins) in &mut by_amount {
-            let up_to = |is_in: fn(&_, &_) -> bool| self.found.partition_point(|it| is_in(&it.difference.0, *amount));
+            let up_to = |is_in: fn(&_, &_) -> bool| self.found.partition_point(|it| is_in(&it.difference.0, amount));
             // Nothing shows which of several equal rows has gone, so those that stay keep nothing that was said of one.
             if twins.iter().filter(|it| it.followed.is_some()).count() > up_to(|a, b| a <= b) - up_to(|a, b| a < b) {
                 twins.iter_mut().for_each(|it| _ = it.followed.take_if(|(it, _)| it.explained.is_some()));

@@ -189,10 +189,13 @@ fn add_up(mut found: Found, tokens: &Tokens, assets: Vec<Asset>) -> Result<Vec<(
     Ok(balances.into_iter().map(|(asset, balance)| (asset, balance.get())).collect())
 }
 
+/// How many events of a contract have one form.
+type EventCount = (Address, Form, i64);
+
 /// The events through the bound that name one wallet. A busy one's are of so many contracts that postings would take long.
 pub(super) async fn warnings((asked, tokens): (&Asked, &Tokens), wallet: Address) -> Result<Warnings, HoldingsError> {
     let (span, range) = (Span::new(0, asked.as_of.block + 1), TokenRange::WITHOUT_ITEMS);
-    let count = |family, sum: fn(&Tokens, &[(Address, Form, i64)]) -> i64| async move {
+    let count = |family, sum: fn(&Tokens, &[EventCount]) -> i64| async move {
         let (want, tokens) =
             (Want { span, detail: Detail::Net, tokens: range, only: None, only_names: true }, tokens.clone());
         let (found, bytes) = read(asked, family, &[wallet], want).await?;

@@ -41,8 +41,11 @@ static RECORDS: LazyLock<RecordCache> = LazyLock::new(|| Cache::with_weighter(10
 /// The memory for blocks' times, which each row of movements needs one of: about 7 million blocks a node.
 const TIME_CACHE_BYTES: u64 = 64 << 20;
 
+/// A file's hash, and the page's number in it.
+type PageKey = (B256, usize);
+
 /// Those of a page of records, likewise.
-static TIMES: LazyLock<store::Cache<(B256, usize), Arc<[Millis]>>> =
+static TIMES: LazyLock<store::Cache<PageKey, Arc<[Millis]>>> =
     LazyLock::new(|| store::cache(TIME_CACHE_BYTES, |_, times| size_of_val(&**times)));
 
 /// Addresses to search segments for. Making a large set takes a good part of one search, so keep it for the next.
