@@ -41,8 +41,8 @@ fn chain() -> Chain {
 fn a_question_reads_a_small_part_of_a_busy_account() {
     let chain = chain();
     let (run, account) = (Run::build(&chain, &[0], Family::Balances, 0), chain.accounts[0]);
-    let legs = legs_of(&chain.segments[0].pages, Family::Balances);
-    let legs = Vec::from_iter(legs.iter().filter(|it| it.0 == account).map(|it| it.1));
+    let all_legs = legs_of(&chain.segments[0].pages, Family::Balances);
+    let legs = Vec::from_iter(all_legs.iter().filter(|it| it.0 == account).map(|it| it.1));
     let net = Want {
         span: Span::new(0, BLOCKS),
         detail: Detail::Net,
@@ -72,6 +72,7 @@ fn a_question_reads_a_small_part_of_a_busy_account() {
         let slices = run.slices(&[account], &want).unwrap();
         let read = run.shelf.1.load(Ordering::Relaxed);
         assert!(100 * read < percent * run.listed[0].bytes / 2, "{read} of {} bytes for {want:?}", run.listed[0].bytes);
+        check_ends(&slices, &all_legs, &want);
         compare(&[&slices[0].1], &legs, &want, &chain.contracts);
     }
 }

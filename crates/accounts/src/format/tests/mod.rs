@@ -128,6 +128,7 @@ impl Run {
             accounts.dedup();
             let want = chain.want(dice);
             let slices = self.slices(&accounts, &want).unwrap();
+            check_ends(&slices, &legs, &want);
             for account in &accounts {
                 let later = &legs[legs.partition_point(|it| it.0 < *account)..];
                 let own = Vec::from_iter(later.iter().take_while(|it| it.0 == *account).map(|it| it.1));
@@ -206,6 +207,20 @@ impl Visitor for Answer {
     }
 }
 
+/// Accounts that are read together may share an end. So each end must have as many legs before it as were wanted of one of them.
+fn check_ends(slices: &[(Address, Slice)], legs: &[(Address, Leg)], want: &Want) {
+    // Where only some legs are wanted, their number is an estimate.
+    let (Detail::Legs { at_least }, TokenRange::ALL, None) = (want.detail, want.tokens, &want.only) else { return };
+    for end in slices.iter().map(|it| it.1.end()).filter(|&end| end < want.span.end) {
+        let has_enough = |(account, _): &(Address, Slice)| {
+            let own = legs[legs.partition_point(|it| it.0 < *account)..].iter().take_while(|it| it.0 == *account);
+            let is_before = |it: &&(Address, Leg)| (want.span.start..end).contains(&it.1.position.block);
+            own.filter(is_before).count() as u64 >= at_least
+        };
+        assert!(slices.iter().any(has_enough), "{want:?}");
+    }
+}
+
 fn compare(slices: &[&Slice], legs: &[Leg], want: &Want, contracts: &Contracts) {
     let (mut want, mut found, mut expected) = (want.clone(), Answer::new(want.detail), Answer::new(want.detail));
     let asked = want.span;
@@ -221,10 +236,6 @@ fn compare(slices: &[&Slice], legs: &[Leg], want: &Want, contracts: &Contracts) 
             && want.only.as_ref().is_none_or(|only| only.contains(&leg.token))
     };
     legs.iter().filter(is_wanted).for_each(|leg| expected.leg(leg));
-    // Where only some legs are wanted, their number is an estimate.
-    if let (Detail::Legs { at_least }, TokenRange::ALL, None) = (want.detail, want.tokens, &want.only) {
-        assert!(want.span == asked || found.legs.len() as u64 >= at_least, "{want:?}");
-    }
     assert!(found.finish() == expected.finish(), "{want:?}");
 }
 
@@ -301,6 +312,11 @@ impl Visitor for Ignore {
     fn leg(&mut self, _: &Leg) {}
 
     fn total(&mut self, _: &Total) {}
+}
+
+#[test]
+fn busy_accounts_that_are_read_together_give_their_legs() {
+    check_chain(3_717_327_874_014_693_347, 14_410);
 }
 
 #[test]
