@@ -47,7 +47,7 @@ pub enum Detail {
     NetOfPlain,
     /// Totals of each role will do.
     Totals,
-    /// Every leg, of whole blocks. A busy account's may end before the span does, once there are at least so many.
+    /// Every leg, of whole blocks. They may end before the span does, once one of the read's accounts has so many.
     Legs { at_least: u64 },
     /// Just [the blocks](Slice::blocks) in which it is the sender, or the recipient, of an ERC-20 transfer. There may be others.
     Blocks { sides: [bool; 2] },
