@@ -80,6 +80,13 @@ class History:
     def answers(self, *kinds: str) -> list[Entry]:
         return [entry for entry in self.of(*kinds) if entry.answered]
 
+    def first_attempt(self, entry: Entry) -> Entry:
+        """A repeated save gives what its first attempt made, so it need be no newer than that could be."""
+        if entry.kind != "save_run":
+            return entry
+        attempts = (it for it in self.of("save_run") if it.ask["change_id"] == entry.ask["change_id"])
+        return min((it for it in attempts if it.may_precede(entry)), key=lambda it: it.sent, default=entry)
+
 
 class Recorder:
     """Appends entries to a file from any thread."""

@@ -39,7 +39,7 @@ def watermark_never_falls(case: Case) -> Verdicts:
     for entry in case.history.entries:
         fault = f"block {floor(entry)} had been certified"
         if entry.bounded and not entry.ask.keys() & {"at", "cursor", "period"}:
-            yield entry, fault if entry.reply["block"] < floor(entry) else None
+            yield entry, fault if entry.reply["block"] < floor(case.history.first_attempt(entry)) else None
         elif entry.kind == "watermark" and entry.answered:
             yield entry, fault if floor(entry) >= 0 else None
         elif entry.status == 409 and "decoder_version" not in entry.ask:
@@ -90,7 +90,7 @@ def registries_survive(case: Case) -> Verdicts:
         for entry in naming:
             is_of_period = entry.kind == "close" or ("period" in entry.ask and entry.kind != "restatements")
             if not is_of_period and not entry.ask.keys() & {name, "cursor"}:
-                least = floor(entry) + (entry.kind == "import")
+                least = floor(case.history.first_attempt(entry)) + (entry.kind == "import")
                 yield entry, f"{name} should be at least {least}" if entry.reply[name] < least else None
     for entry in case.history.answers("abis"):
         listed = {abi["name"]: abi["decoder_version"] for abi in entry.reply["abis"]}

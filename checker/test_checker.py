@@ -439,6 +439,20 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(promise, "breaks", lambda e: add_one(row(e), "version"))
         self.caught(promise, "registers", lambda e: add_one(e.reply["registers"][0], "runs"))
 
+    def test_a_repeated_save_may_be_as_old_as_its_first_attempt_and_no_older(self) -> None:
+        def at(number: int) -> Json:
+            return {"block": number, "funds_version": number}
+
+        def faults(change_id: str, saved_at: int) -> list[int]:
+            first = ("save_run", {"change_id": "a"}, history.NO_REPLY)
+            again = ("save_run", {"change_id": change_id}, at(saved_at))
+            entries = in_turn(("holdings", {}, at(5)), first, ("holdings", {}, at(9)), again)
+            case = Case(History(self.honest.setting, entries), self.chain)
+            promises = judge_history.watermark_never_falls, judge_history.registries_survive
+            return [sum(fault is not None for _, fault in promise(case)) for promise in promises]
+
+        self.assertEqual([faults("a", 5), faults("a", 4), faults("b", 5)], [[0, 0], [1, 1], [1, 1]])
+
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))
 
