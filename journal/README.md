@@ -44,6 +44,7 @@ found it, its cause, the fix and the wrong guesses.
 - [history-in-the-archive](history-in-the-archive.md): writing straight to the archive, the ways to lose a file, and the cost
 - [query-log-marks-on-witnesses](query-log-marks-on-witnesses.md): a tenth of the writes for a weaker promise, not adopted
 - [race-between-machines](race-between-machines.md): three ways to write to a bucket against 0.4.0, and why the quickest is not the default
+- [figures-of-0.6.0](figures-of-0.6.0.md): what 0.5.0 and 0.6.0 measured on one machine and on six
 - [where-the-time-goes](where-the-time-goes.md): 11B events with the index by account, beside the limit of the machines
 - [fewer-requests](fewer-requests.md): shared looks at the record, and marks in batches, with the monthly cost
 - [query-log-copies](query-log-copies.md): the query log's copies, and its share of each disk

@@ -1,6 +1,6 @@
 # What the fixes since 0.5.0 cost in speed
 
-e96840fe and 7effbbcc ran in turn, three times each. [The manual](../docs/performance.md#on-one-machine) has the method. The last fixes to files, restores, sign-out and the query log came later.
+e96840fe and 7effbbcc ran in turn, three times each. [Their figures](figures-of-0.6.0.md#on-one-machine) come with the method. The last fixes to files, restores, sign-out and the query log came later.
 
 | Each run, in order | 0.5.0 | 7effbbcc |
 |---|---|---|

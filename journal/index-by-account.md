@@ -48,7 +48,7 @@ and equal positions are paired when a fund is summed. The price is that saved su
 
 ## The first whole figures
 
-[docs/performance.md](../docs/performance.md#with-the-index-by-account) has the medians. These are the runs, of 5b27cc19 against 0.6.0 at 100M events, for the seeds 9101, 9102 and 9103. Every answer was right.
+These are the runs, of 5b27cc19 against 0.6.0 at 100M events, for the seeds 9101, 9102 and 9103. Every answer was right.
 
 | | 0.6.0 | 5b27cc19 |
 |---|---|---|
@@ -64,4 +64,7 @@ So wallets are about 15 times cheaper at the median and 270 times at the 99th pe
 3. **Copies** grow with the bytes, by 55 to 70%. On small nodes the first runs are small, so they are merged and written twice: a 30M backfill on six cores merged for 11 s after the last answer.
 4. **Page faults** took 250 ns an event in the first profile, on a machine whose memory had not been touched.
 
-None of the savings that were planned to pay for the index has been tried: encrypting once, reusing buffers, legs straight from the columns, and dropping transfers' parties from the locator. SQL still finds a sender's pages through the locator.
+At c9bd6f38, in one run each, `mixed` on nine nodes failed 65% of 4,000 questions a second, and had a p99 of 6.9 s at 2,000. Of 300 imports the median took 0.8 s and the worst 35 s, and the giant took 43 s.
+[account-backfill](account-backfill.md), [sums-in-one-pass](sums-in-one-pass.md), [serving-under-load](serving-under-load.md) and [where-the-time-goes](where-the-time-goes.md) go on from here.
+
+None of the savings that were planned to pay for the index had been tried: encrypting once, reusing buffers, legs straight from the columns, and dropping transfers' parties from the locator. SQL still found a sender's pages through the locator.

@@ -92,4 +92,4 @@ Runs that 0.6.0 wrote have the parties, and are all that an upgraded cluster has
 
 The price is that a hole in the index by account is now scanned whole, where the locator once narrowed it. `check` takes a page that has either that key or all its parties.
 
-A test that stalls the asking node's disk then hung in one of five runs. That node keeps small runs whole, so the likely cause is a merge that replaced the one in its cache. This was not confirmed. The index no longer reads through the disks that those tests stall.
+A test that stalls the asking node's disk then hung in one of three runs. That node keeps small runs whole, so the likely cause is a merge that replaced the one in its cache. This was not confirmed. The index no longer reads through the disks that those tests stall.

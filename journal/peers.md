@@ -72,3 +72,8 @@ client that discarded them, about three times cryo's best.
 
 By medians that is 5.7 times cryo per second and 5.9 times per CPU-second. The source was at most 15% busy under cryo. On six cores
 an event costs a quarter less CPU than on all 32 of the same machine, though the chains differ too.
+
+## ClickHouse with a table of legs
+
+`clickhouse-legs` has run whole only at 2M events, on one core of a busy machine, with the index by account at 8d040073. It took 373,000 events per CPU-second and 121 bytes each, against our 344,000 and 67. Our fixed costs weigh heavily at that size, so this says little.
+Its holdings took 6.1 CPU-ms for the median wallet and 6.6 at the 99th percentile. At 30M events on 16 idle cores we made 817,000 at 98eb75c0, and its run was cut off after three minutes by our own time limit.
