@@ -13,9 +13,13 @@ A part has totals by mark, changes or fingerprints by owner, and the legs of the
 use the same code. Marks' hashes are filled in afterwards, since a block's hash is known only once all before it are linked.
 
 **Checks.** One thread on a prepared folder and seven on an empty one give equal oracles and equal checkpoint files, in both details. One amount that is wrong by 1 changes the answers of its fund, its wallet and the
-total from its mark on, and none before. It has judged benchmarks of 3 million events. Its speed has not been measured.
+total from its mark on, and none before. It has judged benchmarks of 3 million events. At 11B events it took 520 ns an event on a busy machine.
 
-**What a brief oracle cannot judge yet.**
+**The busiest wallets, and first pages.** A hot account has over a billion legs in such a history, so a brief oracle adds it up as it does a fund. But fingerprints do not know the order of assets.
 
-- **The busiest wallets.** It keeps every leg of a sampled wallet, and a hot account has over a billion in such a history. So it draws only from all accounts alike. Keeping sums by mark and asset, and single legs only just after each mark, would bound that.
-- **A fund's first page.** Fingerprints do not know the order of assets, so `mixed` then asks for whole holdings. Exact balances of the lowest token addresses would do.
+| Option | Judgement |
+|---|---|
+| Keep exact changes of each owner's lowest tokens, by mark | Not built. A part would hold tens of millions, and items that net out could leave too few rows |
+| Take the first page from a whole answer whose fingerprint is right | Chosen. It costs the oracle nothing, and is as sure as the fingerprint. But it needs every fund to be answerable first, which [the run at 11B](where-the-time-goes.md) never reached. It has run at 30M events |
+
+The busiest wallets' statements and movements are still not judged in a long history.
