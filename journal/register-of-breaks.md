@@ -134,3 +134,14 @@ The seven finds held. But the model had treated *what* was compared and forgotte
 
 Leaving a break open until a run of its own method clears it was weighed too. But one run that forgot `--places` would then need thousands of explanations.
 Still open: after a restore of an older backup, a package does not warn that later entries are gone.
+
+## The third independent test
+
+It found the second test's finds fixed, and two more ways to a package that calls a break cleared, each twice and not without its trigger.
+
+| Steps | Cause | Fix |
+|---|---|---|
+| Save books, then reorder them and save with another `--date-order`, or with `--ignore-columns tx_hash` | A run kept a list of the options that can hide a break, and it lacked these | It keeps every parameter of the file and of the matching, but for a few that are named |
+| Clear a break, then save the first books in another register, under a threshold | Only a break that still stood was superseded | A cleared one is too |
+
+Each of three tests has found wrong packages, so a fourth may. It also saw that "Saved … for the package of" can name the other of two periods that have the same blocks and versions. That is not fixed.

@@ -146,12 +146,15 @@ pub struct Terms {
     pub is_material_in_aggregate: bool,
 }
 
-/// The choices that decide which differences of transactions can show at all.
+/// The choices that decide which differences can show at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Method {
     pub window_days: Option<u16>,
     pub zone: Option<String>,
     pub netting: Option<Netting>,
+    /// The request's other parameters that say how to read the books, such as `date_order=dmy`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub reading: BTreeSet<String>,
 }
 
 impl Terms {

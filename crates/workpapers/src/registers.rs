@@ -242,7 +242,8 @@ impl<'a> Reader<'a> {
                 let basis = &period.basis_of(series.compared);
                 let (mut standing, run) = of.of_basis(id, series, basis, self.through)?;
                 if !Arc::ptr_eq(run, self.registers.last_run(&series.fund, basis, self.through)?) {
-                    standing.gone.get_or_insert_with(|| (State::Superseded, run.clone()));
+                    let finder = standing.gone.take().map_or_else(|| run.clone(), |(_, finder)| finder);
+                    standing.gone = Some((State::Superseded, finder));
                 }
                 (standing, &**run)
             }

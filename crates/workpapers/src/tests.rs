@@ -378,6 +378,13 @@ fn a_break_that_another_way_of_comparing_may_hide_is_set_aside_until_the_same_wa
         (Terms { by_wallet: names(&["oak"]), ..other_books.clone() }, &[]),
         (Terms { policy: rounded, ..other_books.clone() }, &[]),
         (Terms { method: Method { window_days: Some(366), ..Method::default() }, ..other_books.clone() }, &[]),
+        (
+            Terms {
+                method: Method { reading: names(&["date_order=dmy"]), ..Method::default() },
+                ..other_books.clone()
+            },
+            &[],
+        ),
     ] {
         let mut firm = Firm::default();
         firm.close("FY", basis(0, 1));
@@ -404,6 +411,9 @@ fn a_package_has_each_difference_once_as_the_last_register_has_it() {
     assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Cleared");
     firm.save(in_register("b"), &[balance("oak", 1, 1)]);
     assert_eq!(firm.package("FY"), "B-1 1 Approved, B-2 2 Cleared");
+    // The other register's books may have the cleared one again, and set it aside.
+    firm.save_as(in_register("a"), &[], &[balance("oak", 2, 2)]);
+    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Cleared");
 }
 
 #[test]

@@ -65,11 +65,17 @@ impl<'a> Pairs<'a> {
         super::taken::check(request).map(|()| Self(request.uri.query().unwrap_or("").split('&').collect()))
     }
 
+    /// The parameters of `T`, as they were written.
+    pub fn written<T: IntoParams>(&self) -> Vec<&'a str> {
+        let known = T::into_params(|| None);
+        self.0.iter().copied().filter(|pair| known.iter().any(|it| pair.split('=').next() == Some(&it.name))).collect()
+    }
+
     /// Takes out the parameters of `T`.
     pub fn take<T: DeserializeOwned + IntoParams>(&mut self) -> Result<T> {
-        let known = T::into_params(|| None);
-        Self(self.0.extract_if(.., |pair| known.iter().any(|it| pair.split('=').next() == Some(&it.name))).collect())
-            .rest()
+        let own = self.written::<T>();
+        self.0.retain(|pair| !own.contains(pair));
+        Self(own).rest()
     }
 
     pub fn rest<T: DeserializeOwned>(self) -> Result<T> {

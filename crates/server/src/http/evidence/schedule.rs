@@ -101,7 +101,8 @@ fn state_in_words(state: State) -> String {
 }
 
 fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun) -> String {
-    let RunRow { register, saved_by, saved_at, books_sha256, method: Method { window_days, zone, netting }, .. } = run;
+    let RunRow { register, saved_by, saved_at, books_sha256, method, .. } = run;
+    let Method { window_days, zone, netting, reading } = method;
     let what = if run.basis.compared == Compared::Balances { "balances" } else { "transactions" };
     let whose = if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") };
     let ways = [
@@ -115,6 +116,7 @@ fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun
         window_days.map(|days| format!("with a window of {days} days")),
         netting.map(|netting| format!("with netting by {}", text(&json!(netting)))),
         run.until_block.map(|block| format!("with movements through block {block}")),
+        (!reading.is_empty()).then(|| format!("reading them with {reading:?}")),
     ];
     let ways = Vec::from_iter(ways.into_iter().flatten()).join(", ");
     let set_aside =

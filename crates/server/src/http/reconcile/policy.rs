@@ -11,7 +11,11 @@ use import::{ImportError, LeftOut};
 use query::Ask;
 use reconciliation::{Materiality, Money, Policy, Valuation, Version};
 use serde::{Deserialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
 use utoipa::IntoParams;
+
+/// These only refuse a file, or a saved run keeps them by their values. Any other of the file or the matching may hide a break.
+const NOT_OF_READING: [&str; 5] = ["file_names", "until", "window", "zone", "netting"];
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -39,13 +43,15 @@ pub struct Asked<T> {
     pub policy: PolicyParams,
     pub matching: MatchParams,
     pub save: SaveParams,
+    /// See [`workpapers::Method::reading`].
+    pub reading: BTreeSet<String>,
 }
 
 impl<T> Asked<T> {
     /// Turns its question into another, and into the rest.
     pub fn split<U, Rest>(self, split: impl FnOnce(T) -> Result<(U, Rest)>) -> Result<(Asked<U>, Rest)> {
-        let Self { question, file, policy, matching, save } = self;
-        split(question).map(|(question, rest)| (Asked { question, file, policy, matching, save }, rest))
+        let Self { question, file, policy, matching, save, reading } = self;
+        split(question).map(|(question, rest)| (Asked { question, file, policy, matching, save, reading }, rest))
     }
 }
 
@@ -54,7 +60,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let mut pairs = Pairs::of(parts)?;
+        let is_of_reading = |pair: &&str| {
+            pair.split_once('=')
+                .is_some_and(|(name, value)| !NOT_OF_READING.contains(&name) && !["", "false"].contains(&value))
+        };
+        let written = [pairs.written::<FileParams>(), pairs.written::<MatchParams>()].concat();
         Ok(Self {
+            reading: written.into_iter().filter(is_of_reading).map(String::from).collect(),
             file: pairs.take()?,
             policy: pairs.take()?,
             matching: pairs.take()?,

@@ -33,6 +33,7 @@ pub struct Saving {
     request: Request,
     addition: Addition,
     books_sha256: B256,
+    reading: BTreeSet<String>,
 }
 
 #[derive(Serialize)]
@@ -69,7 +70,7 @@ pub async fn saving(
             asked.matching.until = until_block.map(|block| block.to_string());
         }
     }
-    Ok(Some(Saving { register, request, addition, books_sha256: upload.sha256 }))
+    Ok(Some(Saving { register, request, addition, books_sha256: upload.sha256, reading: asked.reading.clone() }))
 }
 
 /// What a reconciliation has compared.
@@ -94,7 +95,7 @@ impl Saving {
     /// `rows` may include differences that were set aside.
     pub async fn save(self, node: &Node, memory: &Account, scope: Scope<'_>, rows: &[impl Found]) -> Result<Saved> {
         let (
-            Self { register, request, addition, books_sha256 },
+            Self { register, request, addition, books_sha256, reading },
             Scope { bound, matched, funds, materiality, named_wallets },
         ) = (self, scope);
         if !bound.stamp().certified {
@@ -124,6 +125,7 @@ impl Saving {
             window_days: edges.map(|it| it.window_days),
             zone: matched.map(|it| it.zone.into()),
             netting: edges.and_then(|it| it.netting),
+            reading,
         };
         let (set_aside, breaks_set_aside) = Default::default();
         let terms = Terms {
