@@ -1149,6 +1149,8 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | Tests that a stall of the tip can fail, and the fault `withhold` | Fixed in the tests | [tests-that-a-busy-machine-fails](bugs/tests-that-a-busy-machine-fails.md) | The tests themselves |
 | Writing an archive takes the test's addresses | Fixed in the tests | [archive-writer-takes-the-tests-addresses](bugs/archive-writer-takes-the-tests-addresses.md) | None |
 | Reading ahead lands in a count of bytes | Fixed in the tests | [reading-ahead-lands-in-a-count](bugs/reading-ahead-lands-in-a-count.md) | The tests themselves |
+| A random test wanted enough legs of each account | Fixed in the tests | [a-count-of-legs-for-each-account](bugs/a-count-of-legs-for-each-account.md) | No leg was wrong or missing |
+| The checker judged a repeated save as a new question | Fixed in the checker | [a-repeated-save-is-judged-as-new](bugs/a-repeated-save-is-judged-as-new.md) | An independent review found it as strict in every other case |
 
 ## Others
 
