@@ -116,14 +116,14 @@ fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun
         window_days.map(|days| format!("with a window of {days} days")),
         netting.map(|netting| format!("with netting by {}", text(&json!(netting)))),
         run.until_block.map(|block| format!("with movements through block {block}")),
-        (!reading.is_empty()).then(|| format!("reading them with {reading:?}")),
     ];
     let ways = Vec::from_iter(ways.into_iter().flatten()).join(", ");
+    let reading = if reading.is_empty() { String::new() } else { format!(" It read them with {reading:?}.") };
     let set_aside =
         if *set_aside > 0 { format!(" Differences that it set aside: {set_aside}.") } else { String::new() };
     format!(
         "In the register {register}, {saved_by} saved a run of the {what} of {whose} at {saved_at}. It compared the books with \
-         SHA-256 {books_sha256:x} {ways}.{set_aside}"
+         SHA-256 {books_sha256:x} {ways}.{reading}{set_aside}"
     )
 }
 
