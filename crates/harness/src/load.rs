@@ -124,12 +124,13 @@ impl Sample {
         let mut wallets = oracle.sampled_wallets();
         let sampled = || wallets[wallets.len().saturating_sub(BUSIEST_WALLETS)..].to_vec();
         let busiest = Some(oracle.learnt_wallets()).filter(|learnt| !learnt.is_empty()).unwrap_or_else(sampled);
+        let blocks = Some(oracle.learnt_blocks()).filter(|learnt| !learnt.is_empty());
         wallets.shuffle(&mut rand::rng());
         Self {
             wallets,
             busiest,
             transactions: oracle.sampled_transactions(),
-            blocks: oracle.marks_by_events(SAMPLED_BLOCKS),
+            blocks: blocks.unwrap_or_else(|| oracle.marks_by_events(SAMPLED_BLOCKS)),
         }
     }
 }

@@ -125,6 +125,9 @@ enum Command {
         /// A file from `harness oracle`.
         #[arg(long)]
         oracle: PathBuf,
+        /// The most blocks to learn them at. A load then asks at those alone.
+        #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u64).range(1..))]
+        marks: u64,
         #[arg(long)]
         out: PathBuf,
     },
@@ -317,9 +320,9 @@ async fn execute(command: Command) -> Result<()> {
                 Detail::Brief => Oracle::of_long_history(&simulator, funds, grid, wallets, giant)?.save(&out),
             }
         }
-        Command::Pages { remote, oracle, out } => {
+        Command::Pages { remote, oracle, marks, out } => {
             let mut oracle = Oracle::load(&oracle)?;
-            oracle.learn_pages(&remote.clients()?).await?;
+            oracle.learn_pages(&remote.clients()?, marks).await?;
             oracle.save_pages(&out)
         }
     }

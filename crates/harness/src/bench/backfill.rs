@@ -9,7 +9,7 @@ use crate::process::Usage;
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Recorder, now};
 use crate::wait::{PATIENCE, POLL_INTERVAL, require, within};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::collections::VecDeque;
@@ -181,8 +181,10 @@ async fn ask_all(clients: &[Client], oracle: &Oracle) -> Result<Vec<(Subject, Un
     }
     let (mut replies, mut bytes) = (Vec::new(), 0);
     for answered in 0..wanted {
-        let reply = tokio::time::timeout(PATIENCE, receiver.recv()).await.ok().flatten();
-        let reply = reply.with_context(|| format!("only {answered} funds were answered"))?;
+        let Ok(Some(reply)) = tokio::time::timeout(PATIENCE, receiver.recv()).await else {
+            verify_all(oracle, replies)?;
+            bail!("only {answered} of {wanted} funds were answered, and those were right");
+        };
         bytes += reply.1.bytes.len();
         replies.push(reply);
         if bytes > MOST_UNCHECKED_BYTES {

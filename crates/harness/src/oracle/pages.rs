@@ -10,7 +10,7 @@ use crate::question::Answer;
 use crate::wait::{PATIENCE, until};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// Each may take a gigabyte.
@@ -29,11 +29,17 @@ impl Oracle {
         self.unlisted.busiest.keys().filter(|_| !self.pages.is_empty()).cloned().collect()
     }
 
-    /// Asks for the whole holdings of each fund and busiest wallet at each mark. One that is wrong is an error.
-    pub async fn learn_pages(&mut self, clients: &[Client]) -> Result<()> {
+    /// The blocks at which it has learnt them.
+    pub fn learnt_blocks(&self) -> Vec<u64> {
+        Vec::from_iter(BTreeSet::from_iter(self.pages.keys().map(|(_, block)| *block)))
+    }
+
+    /// Asks for the whole holdings of each fund and busiest wallet at up to so many marks. One that is wrong is an error.
+    pub async fn learn_pages(&mut self, clients: &[Client], marks: u64) -> Result<()> {
+        let blocks = BTreeSet::from_iter(self.marks_by_events(marks));
         let funds = self.owners.iter().map(|(name, history)| ("fund", name, history));
         let all = self.unlisted.busiest.iter().map(|(name, history)| ("wallet", name, history)).chain(funds);
-        let questions = all.flat_map(|subject| self.marks.keys().map(move |&block| (subject, block)));
+        let questions = all.flat_map(|subject| blocks.iter().map(move |&block| (subject, block)));
         let pages = questions.zip(clients.iter().cycle()).map(|(((kind, name, history), block), client)| {
             let expected = self.certified(block, history.fingerprint(block).to_string());
             async move {
