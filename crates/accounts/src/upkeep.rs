@@ -22,6 +22,9 @@ const RUN_BYTES_PER_CORE: u64 = 128 << 20;
 /// The same on a machine with memory to spare. Fewer runs have fewer bytes, and are merged in fewer reads.
 const MOST_RUN_BYTES_PER_CORE: u64 = 384 << 20;
 
+/// The same for the last runs of a backfill.
+const LEAST_RUN_BYTES_PER_CORE: u64 = 48 << 20;
+
 /// A run with fewer legs is one file, however many stores there are. Most such runs are the tip's, and soon merged.
 const LEAST_SHARDED_LEGS: u64 = 1 << 16;
 
@@ -48,6 +51,7 @@ pub fn upkeep_config(workers: usize) -> runs::Config {
         threads: workers,
         runs_at_once: 1,
         run_weight: RUN_BYTES_PER_CORE * workers as u64,
+        least_run_weight: LEAST_RUN_BYTES_PER_CORE * workers as u64,
         longest_wait: Duration::from_secs(60),
         patience: Duration::from_secs(30),
         quiet: Duration::from_secs(1),

@@ -10,7 +10,7 @@ use runs::{Built, MergePolicy, Offer, Spans, owner_bits};
 use segment::{PageKeys, Reader};
 
 /// With so many runs, a look-up reads more of those than of its pages.
-const URGENT_RUNS: usize = 128;
+const URGENT_RUNS: usize = 64;
 
 impl Config {
     pub(crate) fn upkeep(&self) -> runs::Config {
@@ -20,6 +20,7 @@ impl Config {
             threads,
             runs_at_once: threads,
             run_weight: run_entries,
+            least_run_weight: run_entries,
             longest_wait,
             patience,
             quiet,

@@ -41,6 +41,14 @@ struct Waiting<B> {
     since: Instant,
 }
 
+/// One family's batches that a run could have.
+#[derive(Default)]
+struct Ready {
+    batches: usize,
+    weight: u64,
+    is_late: bool,
+}
+
 impl<I: Index> Default for Intake<I> {
     fn default() -> Self {
         Self { held: Mutex::new(Held { waiting: Vec::new(), writing: Vec::new(), is_fed: false }), news: Notify::new() }
@@ -166,19 +174,24 @@ impl<I: Index> Upkeep<I> {
         held.sift(&view, self.config.run_weight);
 
         let is_idle = !held.is_fed && !schedule::may_seal(&view, self.here());
-        let mut ready = BTreeMap::<I::Family, (u64, bool)>::new();
+        let mut ready = BTreeMap::<I::Family, Ready>::new();
         for it in held.waiting.iter().filter(|it| it.unconfirmed.is_none()) {
-            let (weight, is_late) = ready.entry(it.batch.family()).or_default();
-            (*weight, *is_late) =
-                (*weight + it.batch.weight(), *is_late || it.since.elapsed() >= self.config.longest_wait);
+            let ready = ready.entry(it.batch.family()).or_default();
+            ready.batches += 1;
+            ready.weight += it.batch.weight();
+            ready.is_late |= it.since.elapsed() >= self.config.longest_wait;
         }
         let is_stuck = writes == 0 && !self.has_room(&held);
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
-        ready.retain(|_, &mut (weight, is_late)| is_idle || is_stuck || is_late || weight >= self.config.run_weight);
+        let is_full = |it: &Ready| {
+            let is_tapered = it.weight >= self.config.least_run_weight && schedule::is_near_end(&view, it.batches);
+            it.weight >= self.config.run_weight || is_tapered
+        };
+        ready.retain(|_, it| is_idle || is_stuck || it.is_late || is_full(it));
         // A family never waits for another, which may have a run to write for as long as backfill lasts.
         ready.retain(|family, _| writes < most_writes || held.writing.iter().all(|(other, ..)| other != family));
-        let (family, _) = ready.into_iter().max_by_key(|&(_, (weight, _))| weight)?;
+        let (family, _) = ready.into_iter().max_by_key(|(_, it)| it.weight)?;
 
         let mut weight = 0;
         let is_taken = |it: &mut Waiting<I::Batch>| {
@@ -198,7 +211,7 @@ impl<I: Index> Upkeep<I> {
         let owner_bits = if is_interim { 0 } else { store::owner_bits(&view) };
         let writing = async {
             let built = self.compute(move || I::build(&view, cover, batches, owner_bits)).await?;
-            let publish = async |grant: &Grant| self.publish(grant, &built, is_interim).await;
+            let publish = async |grant: &Grant| self.publish(grant, family, &built, is_interim).await;
             jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish).await
         };
         if let Err(error) = writing.await

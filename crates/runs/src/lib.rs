@@ -44,6 +44,8 @@ pub struct Config {
     pub runs_at_once: usize,
     /// The [weight](Batch::weight) at which a worker writes a run.
     pub run_weight: u64,
+    /// Towards the end of a backfill its runs shrink to this, so that little is left to write when the last range is stored.
+    pub least_run_weight: u64,
     /// How long entries wait in memory for more, while this node has more to seal.
     pub longest_wait: Duration,
     /// How long blocks are left to the node that sealed them or to compaction, and a lost file to its stores.
@@ -202,14 +204,17 @@ impl<I: Index> Upkeep<I> {
     async fn publish(
         &self,
         grant: &Grant,
+        family: I::Family,
         Built { shape, shards, work }: &Built,
         is_interim: bool,
     ) -> Result<(), Error> {
-        let owner_bits = owner_bits(&self.ledger.view());
+        let view = self.ledger.view();
+        let (owner_bits, outsize) = (owner_bits(&view), schedule::outsize_shards::<I>(&view, family, *shape));
+        drop(view);
         let work = |files: &mut NewFiles<'_>| {
             let add = |(shard, bytes): &(u32, Bytes)| match is_interim {
                 true => files.add_interim(bytes),
-                false if schedule::is_outsize::<I>(*shape, *shard) => files.add(bytes),
+                false if outsize.contains(shard) => files.add(bytes),
                 false => files.add_keyed(store::shard_key(owner_bits, *shape, *shard), bytes),
             };
             work(shards.iter().map(add).collect())

@@ -7,7 +7,6 @@ use jobs::Runner;
 use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
 use ledger::{Command, Loss, State};
 use std::cell::LazyCell;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -99,21 +98,24 @@ impl<I: Index> Upkeep<I> {
         runner.run(planner).await
     }
 
-    /// The newest merges go first: they are small, and keep the tip's runs few.
+    /// Small merges go first, from the newest, since they keep the tip's runs few. Large ones end in turn, and so free their inputs.
     fn own_shards(&self, view: &State) -> Vec<Shard<I::Family>> {
         let (mergers, mut own) = (LazyCell::new(|| Mergers::new(view)), Vec::new());
         for (family, _) in I::families(view) {
             let runs = I::runs(view, family);
-            let is_urgent =
-                runs.by_id.len() >= self.config.merges.urgent_runs && !schedule::may_seal(view, self.here());
+            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs;
             for (&merge, begun) in &runs.merges {
                 let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
+                let outsize = schedule::outsize_shards::<I>(view, family, begun.shape);
+                let is_large = begun.shape.shard_bits >= schedule::LARGE_SHARD_BITS;
+                let place = if is_large { merge.0 } else { !merge.0 };
                 for nth in open {
-                    let [first, second] = mergers.of::<I>(merge, begun.shape, nth).map(|it| it == Some(self.here()));
-                    let is_large = begun.shape.shard_bits >= schedule::LARGE_SHARD_BITS;
+                    let is_outsize = outsize.contains(&nth);
+                    let [first, second] =
+                        mergers.of(merge, begun.shape, nth, is_outsize).map(|it| it == Some(self.here()));
                     // The longest go first, and two nodes meet in the middle of the shards that either may write.
-                    let rank = (!first, !schedule::is_outsize::<I>(begun.shape, nth) && is_large);
-                    let turn = if first { (Reverse(merge.0), nth) } else { (Reverse(!merge.0), !nth) };
+                    let rank = (!first, !is_outsize && is_large);
+                    let turn = if first { (place, nth) } else { (!place, !nth) };
                     own.extend((first || (second && is_urgent)).then_some((
                         rank,
                         turn,
@@ -156,7 +158,7 @@ impl<I: Index> Merger<'_, I> {
                 // An input would never be read. They are made again from the stored events.
                 self.upkeep.submit(inputs.iter().map(|&span| I::doubt(family, span)).collect()).await;
             }
-            self.upkeep.publish(grant, &built?, false).await?;
+            self.upkeep.publish(grant, family, &built?, false).await?;
             // The ledger discards a merge that does not add up to its inputs.
             let view = ledger.view();
             let runs = I::runs(&view, family);

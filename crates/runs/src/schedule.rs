@@ -4,6 +4,7 @@ use crate::{Index, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use ledger::runs::{MergeId, Run, RunId, Shape, Summed};
 use ledger::{COPIES_BESIDE_FOLDER, NodeName, Segment, State, Task};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use store::{Owners, owner_bits, shard_key};
 
@@ -26,19 +27,27 @@ pub const LARGE_SHARD_BITS: u8 = 6;
 /// So many times the runs that a merge needs must follow an interim one. They may be larger than it.
 const INTERIM_MARGIN: usize = 3;
 
+/// A shard with so many times the bytes of its run's median one is outsize.
+const OUTSIZE: u64 = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub struct MergePolicy {
     /// A merge of more entries than this is large.
     pub large_entries: u64,
     /// A large merge makes a run at least this many times as large as each input.
     pub growth: u64,
-    /// With so many runs a look-up is slow. After backfill they are then merged without a rest, and large ones like small.
+    /// With so many runs a look-up is slow. They are then merged without a rest, and large ones like small.
     pub urgent_runs: usize,
 }
 
 /// Whether backfill has work for this node, begun or not.
 pub fn may_seal(view: &State, node: &NodeName) -> bool {
     has_fresh_ranges(view) || view.leases.iter().any(|it| it.holder == *node && matches!(it.task, Task::Range(_)))
+}
+
+/// Whether a worker's share of the ranges that nobody has yet is down to so many `segments`. Its runs so halve in turn.
+pub fn is_near_end(view: &State, segments: usize) -> bool {
+    has_fresh_ranges(view) && view.log.pending.len() <= segments * view.workers().count()
 }
 
 fn has_fresh_ranges(view: &State) -> bool {
@@ -133,10 +142,10 @@ impl<'a> Mergers<'a> {
     /// The stores that will have it take turns, since one copy then need not be sent. Failing those, all workers do.
     ///
     /// In a large merge, the second takes the shard if it runs out of its own first.
-    pub fn of<I: Index>(&self, id: MergeId, shape: Shape, shard: u32) -> [Option<&'a NodeName>; 2] {
+    pub fn of(&self, id: MergeId, shape: Shape, shard: u32, is_outsize: bool) -> [Option<&'a NodeName>; 2] {
         let owners = self.owners.of(shard_key(self.owner_bits, shape, shard)).iter().take(COPIES_BESIDE_FOLDER);
         let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
-        if owners.is_empty() || is_outsize::<I>(shape, shard) {
+        if owners.is_empty() || is_outsize {
             let nth = (jobs::scatter((id.0, shard)) as usize).checked_rem(self.workers.len());
             return [nth.map(|nth| self.workers[nth]), None];
         }
@@ -145,10 +154,26 @@ impl<'a> Mergers<'a> {
     }
 }
 
-/// Whether it is [far larger](Index::busiest_shard) than the others. Those of all runs would fill and hold up the same owners, so
-/// any worker writes and keeps it.
-pub fn is_outsize<I: Index>(shape: Shape, shard: u32) -> bool {
-    shape.shard_bits >= LARGE_SHARD_BITS && I::busiest_shard(shape) == Some(shard)
+/// The shards of a new run that will be far larger than its others: the [busiest](Index::busiest_shard), and those that are so in
+/// the most finely cut run there is. Those of all runs would fill and hold up the same owners, so any worker writes and keeps one.
+pub fn outsize_shards<I: Index>(view: &State, family: I::Family, shape: Shape) -> BTreeSet<u32> {
+    if shape.shard_bits < LARGE_SHARD_BITS {
+        return BTreeSet::new();
+    }
+    let finest = I::runs(view, family).by_id.values().max_by_key(|run| run.shape.shard_bits);
+    let known = finest.filter(|run| run.shape.shard_bits >= LARGE_SHARD_BITS).map(|run| {
+        let bytes = run.shards.iter().map(|&id| view.files.get(id).map_or(0, |file| file.bytes));
+        over_outsize(&Vec::from_iter(bytes), shape.shards())
+    });
+    known.into_iter().flatten().chain(I::busiest_shard(shape)).collect()
+}
+
+/// Those of so many `shards` that have keys of an outsize one among these `sizes`. Both cut the keys evenly.
+fn over_outsize(sizes: &[u64], shards: u32) -> Vec<u32> {
+    let usual = *sizes.to_vec().select_nth_unstable(sizes.len() / 2).1;
+    let (shards, known) = (u64::from(shards), sizes.len() as u64);
+    let outsize = (0u64..).zip(sizes).filter(|&(_, &bytes)| bytes > OUTSIZE * usual);
+    outsize.flat_map(|(nth, _)| (nth * shards / known) as u32..((nth + 1) * shards).div_ceil(known) as u32).collect()
 }
 
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.
@@ -174,7 +199,7 @@ fn inputs_for(mut entries: Vec<u64>, still_grows: f64, policy: &MergePolicy) -> 
     (first_runs as usize / policy.growth.saturating_sub(2).max(1) as usize).clamp(MANY_RUNS, MOST_INPUTS)
 }
 
-/// The smallest runs that are worth merging, if there are at least `least`.
+/// The smallest runs that are worth merging. While more are coming, `least` is above zero.
 pub fn next_merge<I: Index>(
     view: &State,
     family: I::Family,
@@ -195,19 +220,24 @@ pub fn next_merge<I: Index>(
         I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
     };
     let counts = worth_merging(&entries, policy);
-    counts.last().filter(|&&count| count >= least)?;
-    let count = even_share(&counts, |count| shape_of(count).is_some())?;
+    let count = share(&counts, least, policy, |count| shape_of(count).is_some())?;
     let (inputs, shape) = (&runs[..count], shape_of(count)?);
     let is_readable = inputs.iter().flat_map(|run| &run.shards).all(|&file| view.file_loss(file).is_none());
     is_readable.then(|| (inputs.iter().map(|run| run.shards[0]).collect(), shape))
 }
 
-/// The last of `counts`, or if that does not fit one run, an even share of it. So none are left that are too few to merge.
-fn even_share(counts: &[usize], fits: impl Fn(usize) -> bool) -> Option<usize> {
+/// Which of `counts` to merge now: the last, or if that does not fit one run, a share that leaves enough for another merge.
+///
+/// While more are coming, it waits for `least`, or for as many as a run can hold.
+fn share(counts: &[usize], least: usize, policy: &MergePolicy, fits: impl Fn(usize) -> bool) -> Option<usize> {
     let all = *counts.last()?;
     let fitting = if fits(all) { counts } else { &counts[..counts.partition_point(|&count| fits(count))] };
-    let share = all.div_ceil(all.div_ceil(*fitting.last()?));
-    fitting.iter().copied().find(|&count| count >= share)
+    let most = *fitting.last()?;
+    if least > 0 && all - most >= policy.growth as usize {
+        return Some(most);
+    }
+    let even = all.div_ceil(all.div_ceil(most));
+    fitting.iter().copied().find(|&count| count >= even).filter(|_| all >= least)
 }
 
 /// Each number of the first runs that is worth merging, in order. `entries` has their sizes, from the smallest.
@@ -279,11 +309,23 @@ mod tests {
         {
             let mut left = runs;
             let merges = std::iter::from_fn(|| {
-                even_share(&worth_merging(&vec![32 << 20; left], &POLICY), |count| count <= most)
+                share(&worth_merging(&vec![32 << 20; left], &POLICY), 0, &POLICY, |count| count <= most)
                     .inspect(|it| left -= it)
             });
             assert_eq!(Vec::from_iter(merges), expected);
         }
+    }
+
+    #[test]
+    fn a_full_merge_does_not_wait_for_the_end_of_a_backfill() {
+        let now = |runs| share(&worth_merging(&vec![32 << 20; runs], &POLICY), MANY_RUNS, &POLICY, |count| count <= 35);
+        assert_eq!([35, 42, 43, 300].map(now), [None, None, Some(35), Some(35)]);
+    }
+
+    #[test]
+    fn an_outsize_shard_is_found_again_in_a_run_that_is_cut_otherwise() {
+        let sizes = [10, 11, 9, 80, 10, 25, 40, 10];
+        assert_eq!([4, 8, 16].map(|shards| over_outsize(&sizes, shards)), [&[1, 3][..], &[3, 6], &[6, 7, 12, 13]]);
     }
 
     #[test]

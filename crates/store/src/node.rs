@@ -77,7 +77,8 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
     let (meter, choice, listed, is_refilled, probing, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
-    let archived = config.archive.clone().map(|archive| Archived::new(archive, ledger.clone()).map(Arc::new));
+    let archived =
+        config.archive.clone().map(|archive| Archived::new(archive, ledger.clone(), config.slack).map(Arc::new));
     let archived = archived.transpose().map_err(io::Error::other)?;
     let node = Arc::new(Local {
         config,

@@ -10,8 +10,9 @@ use ledger::runs::RunChange;
 use ledger::{Abi, Command, CopyName, DecoderVersion, File, Grant, Ledger, State, Task, Work};
 use runs::MergePolicy;
 use serde_json::json;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use store::{MemoryStore, Priority, Store, StoreError};
 
@@ -108,24 +109,35 @@ async fn backfill_takes_no_range_while_the_index_has_no_room() {
     rig.certifies(BLOCKS).await;
 }
 
-#[tokio::test]
-async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
-    /// Its first write never ends.
-    struct Stuck(Arc<MemoryStore>, AtomicBool);
+/// The bulk writes with these numbers never end.
+struct Stuck(Arc<MemoryStore>, Range<usize>, AtomicUsize);
 
-    #[async_trait::async_trait]
-    impl Store for Stuck {
-        async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-            if self.1.swap(true, Relaxed) { self.0.put(files, priority).await } else { std::future::pending().await }
-        }
-
-        async fn read(&self, file: &File, range: std::ops::Range<u64>) -> Result<Bytes, StoreError> {
-            self.0.read(file, range).await
-        }
+#[async_trait::async_trait]
+impl Store for Stuck {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        let is_stuck = priority == Priority::Bulk && self.1.contains(&self.2.fetch_add(1, Relaxed));
+        if is_stuck { std::future::pending().await } else { self.0.put(files, priority).await }
     }
 
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.0.read(file, range).await
+    }
+}
+
+#[tokio::test]
+async fn a_run_is_written_before_it_is_full_once_half_of_a_backfill_is_stored() {
     let rig = history().await;
-    let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), Arc::new(Stuck(apart(&rig), false.into()))));
+    let config = UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, ..unmerged() };
+    let accounts = Some(Upkeep::start(config, rig.ledger.clone(), apart(&rig)));
+    let store = Arc::new(Stuck(rig.store.clone(), 8..usize::MAX, 0.into()));
+    Rig::run(Parts { accounts, store, ..rig.parts(rig.ledger.clone()) });
+    assert!(rig.until("wrote a run", |view| runs(view) > 0).await.is_backfilling());
+}
+
+#[tokio::test]
+async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
+    let rig = history().await;
+    let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), Arc::new(Stuck(apart(&rig), 0..1, 0.into()))));
     Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
     rig.until("wrote a run", |view| view.accounts.iter().any(|(_, runs)| !runs.by_id.is_empty())).await;
 }

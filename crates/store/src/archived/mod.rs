@@ -1,6 +1,7 @@
 //! The archive's copies of files.
 //!
-//! A large `write` goes there at once, and `upload` sends the rest behind. `read` gives checked ranges of them. `scrub` finds
+//! A large `write` goes there at once, `upload` sends the rest behind, and `stragglers` are sent twice.
+//! `read` gives checked ranges of them. `scrub` finds
 //! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too,
 //! by their `worth` and within its `room`.
 //!
@@ -12,6 +13,7 @@ pub(crate) mod offline;
 mod read;
 pub(crate) mod room;
 pub(crate) mod scrub;
+mod stragglers;
 mod upload;
 mod window;
 mod worth;
@@ -67,6 +69,7 @@ pub(crate) struct Archived {
     /// The same for reads that no question waits for.
     bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
+    stragglers: stragglers::Stragglers,
     windows: read::Windows,
     last_reply: Mutex<Instant>,
     chunks: Cache<(B256, u64), Bytes>,
@@ -81,7 +84,7 @@ pub(crate) struct Archived {
 }
 
 impl Archived {
-    pub fn new(archive: Archive, ledger: Arc<dyn Ledger>) -> archive::Result<Self> {
+    pub fn new(archive: Archive, ledger: Arc<dyn Ledger>, slack: Duration) -> archive::Result<Self> {
         Ok(Self {
             ledger,
             reader: archive.packs()?,
@@ -89,6 +92,7 @@ impl Archived {
             writer: OnceCell::new(),
             bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
+            stragglers: stragglers::Stragglers::new(slack),
             windows: read::Windows::default(),
             last_reply: Instant::now().into(),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
@@ -150,7 +154,7 @@ impl Archived {
         Traffic { file_reads: self.heat.total(), ..*self.traffic.lock() }
     }
 
-    /// Writes `files` as the pack `name`. The results are in their order.
+    /// Writes `files` as the pack `name`, or under a name made from that. The results are in their order.
     pub async fn write(&self, name: CopyName, files: Vec<(Stored, Bytes, Sums)>) -> archive::Result<Vec<ArchiveCopy>> {
         let (mut copies, mut contents, mut offset) = (Vec::new(), Vec::new(), 0);
         for (file, bytes, sums) in files {
@@ -160,7 +164,14 @@ impl Archived {
             offset = of_sums.end();
         }
         let writer = self.writer.get_or_try_init(async || self.archive.packs()).await?;
-        writer.create(&path(&self.folder(name)?, name), contents).await?;
+        let (folder, contents) = (&self.folder(name)?, &contents);
+        let create = |name| async move { writer.create(&path(folder, name), contents.clone()).await };
+        if self.is_bucket() {
+            let pack = self.stragglers.race(name, offset, create).await?;
+            copies.iter_mut().for_each(|copy| copy.pack = pack);
+        } else {
+            create(name).await?;
+        }
         *self.last_reply.lock() = Instant::now();
         let traffic = &mut *self.traffic.lock();
         (traffic.writes, traffic.written_bytes) = (traffic.writes + 1, traffic.written_bytes + offset);

@@ -55,7 +55,7 @@ impl Local {
             let copies = upload.await.map_err(StoreError::NotArchived)?;
             return Ok((on_stores(most, Vec::new()).await?, copies));
         }
-        // A busy bucket sets the pace. A second upload would slow it more, and W would wait for that.
+        // A busy bucket sets the pace. An upload behind would slow it more, and W would wait for that.
         let upload =
             async { Ok(if is_for_cache { Ok(upload.await) } else { timeout(parcel.allowance(), upload).await }) };
         match tokio::try_join!(on_stores(most, Vec::new()), upload)? {

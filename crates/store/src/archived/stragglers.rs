@@ -1,0 +1,156 @@
+//! Sends a pack again, under another name, if it takes far longer than others of its size.
+//!
+//! A bucket shares names among its servers. Without this, uploads pile up at the slowest, which then sets the pace of all.
+
+use crate::Hedges;
+use ledger::CopyName;
+use parking_lot::Mutex;
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::Instant;
+
+/// An upload straggles once it has taken so many times the usual time, and at least so long.
+const SLOWER: f64 = 4.0;
+const LEAST_WAIT: Duration = Duration::from_secs(2);
+
+/// The usual time is the median of the last uploads, as far as they ended after a straggler began or just before.
+const REMEMBERED: usize = 32;
+const JUST_BEFORE: Duration = Duration::from_secs(5);
+
+/// An upload says nothing of one that is over so many times as large, unless it is long enough to show the link's width.
+const MOST_RATIO: u64 = 4;
+const LONG_BYTES: u64 = 8 << 20;
+
+/// A pack's names differ in the bits from this one up, which no lease's own names reach.
+const ATTEMPT_SHIFT: u32 = 48;
+const ATTEMPTS: u64 = 3;
+
+pub(super) struct Stragglers {
+    hedges: Hedges,
+    recent: Mutex<VecDeque<Upload>>,
+}
+
+struct Upload {
+    bytes: u64,
+    took: Duration,
+    ended: Instant,
+}
+
+impl Stragglers {
+    pub fn new(slack: Duration) -> Self {
+        Self { hedges: Hedges::after(LEAST_WAIT + slack), recent: Mutex::default() }
+    }
+
+    /// The name under which `upload` succeeded first. The others' packs are never listed, and are collected.
+    ///
+    /// Only a failure under the first name ends it.
+    pub async fn race<F: Future<Output = archive::Result<()>>>(
+        &self,
+        name: CopyName,
+        bytes: u64,
+        upload: impl Fn(CopyName) -> F,
+    ) -> archive::Result<CopyName> {
+        let (began, least, upload) = (Instant::now(), self.hedges.least_silence, &upload);
+        let attempt = |nth: u64| async move {
+            let name = CopyName { seq: name.seq | nth << ATTEMPT_SHIFT, ..name };
+            match upload(name).await {
+                Err(_) if nth > 0 => Err(()),
+                result => Ok(result.map(|()| name)),
+            }
+        };
+        let lateness = |time: Duration| match self.usual_time(bytes, began) {
+            Some(usual) => time.mul_f64(least.div_duration_f64(usual.mul_f64(SLOWER).max(least))),
+            None => Duration::ZERO,
+        };
+        let first = self.hedges.race((0..ATTEMPTS).map(attempt).collect(), 1, lateness).await;
+        let name = first.expect("the first attempt always ends the race").remove(0)?;
+        let mut recent = self.recent.lock();
+        recent.push_front(Upload { bytes, took: began.elapsed(), ended: Instant::now() });
+        recent.truncate(REMEMBERED);
+        Ok(name)
+    }
+
+    fn usual_time(&self, bytes: u64, began: Instant) -> Option<Duration> {
+        let recent = self.recent.lock();
+        let is_alike = |it: &&Upload| it.bytes >= LONG_BYTES.min(bytes / MOST_RATIO) && it.ended + JUST_BEFORE >= began;
+        let scaled = |it: &Upload| it.took.mul_f64((bytes as f64 / it.bytes.max(1) as f64).max(1.0));
+        let mut times = Vec::from_iter(recent.iter().filter(is_alike).map(scaled));
+        times.sort_unstable();
+        times.get(times.len() / 2).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archived::Archived;
+    use crate::{chunks::Sums, disk::Stored};
+    use archive::{Fault, Memory};
+    use bytes::Bytes;
+    use ledger::{Command, Epoch, LocalLedger, NodeInfo, RecordStep, Roles};
+    use tokio::time::sleep;
+
+    const NAME: CopyName = CopyName { epoch: Epoch(1), seq: 5 };
+
+    /// Each attempt takes so many seconds, and succeeds or not. Gives the one that succeeded, and when the race ended.
+    async fn race(stragglers: &Stragglers, mib: u64, attempts: &[(u64, bool)]) -> (Option<u64>, u64) {
+        let upload = async |name: CopyName| {
+            let (seconds, succeeds) = attempts[(name.seq >> ATTEMPT_SHIFT) as usize];
+            sleep(Duration::from_secs(seconds)).await;
+            if succeeds { Ok(()) } else { Err(archive::Error::Unreachable(String::new())) }
+        };
+        let began = Instant::now();
+        let name = stragglers.race(NAME, mib << 20, upload).await;
+        (name.ok().map(|it| it.seq >> ATTEMPT_SHIFT), began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_upload_that_is_far_slower_than_its_like_is_sent_again() {
+        let after = async |mib, attempts| {
+            let stragglers = Stragglers::new(Duration::ZERO);
+            race(&stragglers, 4, &[(1, true)]).await;
+            race(&stragglers, mib, attempts).await
+        };
+        assert_eq!(after(4, &[(3, true)]).await, (Some(0), 3));
+        assert_eq!(after(4, &[(99, true), (1, true)]).await, (Some(1), 5));
+        assert_eq!(after(8, &[(99, true), (1, true)]).await, (Some(1), 9));
+        assert_eq!(after(4, &[(99, true), (99, true), (1, true)]).await, (Some(2), 9));
+        assert_eq!(after(4, &[(20, true), (1, false), (1, false)]).await, (Some(0), 20));
+        assert_eq!(after(4, &[(1, false)]).await, (None, 1));
+        assert_eq!(after(64, &[(999, true)]).await, (Some(0), 999));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_that_has_become_slow_for_all_gets_each_pack_once() {
+        let stragglers = Stragglers::new(Duration::ZERO);
+        race(&stragglers, 4, &[(1, true)]).await;
+        race(&stragglers, 4, &[(30, true); 3]).await;
+        assert_eq!(race(&stragglers, 4, &[(30, true)]).await, (Some(0), 30));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn files_are_read_from_the_pack_that_arrived() {
+        let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let (bucket, ledger, (voters, above)) = (Memory::new(), LocalLedger::new(info), Default::default());
+        ledger.apply(Command::Record(RecordStep::Begin { entry: 1, generation: 1, voters, above })).unwrap();
+        let grant = ledger::Grant::acquire(&(ledger.clone() as _), Some(ledger::Task::Copy)).await.unwrap();
+        let archived = Archived::new(bucket.archive(), ledger, Duration::ZERO).unwrap();
+        let (bytes, [first, second]) = (Bytes::from(vec![7; 1000]), [(); 2].map(|()| grant.next_name()));
+        let sums = Sums::of(&bytes);
+        let write = |name| {
+            let file = Stored { file: name, name, hash: sums.file_hash(), bytes: 1000 };
+            archived.write(name, vec![(file, bytes.clone(), sums.clone())])
+        };
+        assert_eq!(write(first).await.unwrap()[0].pack, first);
+        bucket.set(Fault::Slow(Duration::from_secs(3600)));
+        let recover = async {
+            sleep(Duration::from_secs(1)).await;
+            bucket.set(Fault::None);
+        };
+        let copy = tokio::join!(write(second), recover).0.unwrap()[0];
+        assert_ne!(copy.pack, second);
+        let path = crate::archived::path(&archived.folder(copy.pack).unwrap(), copy.pack);
+        let [part, _] = crate::archived::parts(sums.file_hash(), 1000, copy.offset);
+        assert_eq!(archived.reader.read(&path, part, 0..1000).await.unwrap(), bytes);
+        grant.commit(Vec::new(), ledger::Work::Upload(vec![(second, copy)])).await.unwrap();
+    }
+}
