@@ -30,6 +30,7 @@ impl From<accounts::ReadError> for HoldingsError {
         match error {
             accounts::ReadError::NotReady(_) => HoldingsError::NotReady("the answer".into()),
             accounts::ReadError::Unavailable(why) => HoldingsError::Unavailable(why),
+            accounts::ReadError::TooLarge(_) => HoldingsError::Limit(error.to_string()),
         }
     }
 }

@@ -53,6 +53,8 @@ pub struct Focus {
     /// Only those of these tokens, which are in rising order.
     pub only: Option<Vec<Address>>,
     pub kinds: Kinds,
+    /// A direct sum of more bytes of legs may fail with [`Limit`](crate::HoldingsError::Limit), for a caller that can ask for fewer tokens.
+    pub most_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -78,6 +80,6 @@ impl Focus {
     pub const ALL: Self = Self::until(Height::MAX);
 
     pub const fn until(until: Height) -> Self {
-        Self { until, only: None, kinds: Kinds::ALL }
+        Self { until, only: None, kinds: Kinds::ALL, most_bytes: u64::MAX }
     }
 }

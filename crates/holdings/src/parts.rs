@@ -64,7 +64,7 @@ impl Holdings {
         subject: &Subject,
         render: fn(Rows) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
-        Ok(self.asked(as_of, subject).await?.rendered(render))
+        Ok(self.asked(as_of, subject).await?.rendered(render).boxed().await)
     }
 
     /// The same without ERC-721 and ERC-1155 items. It costs by the rows that are left.
@@ -77,7 +77,9 @@ impl Holdings {
         Ok(self
             .asked_for(as_of, self.definition(as_of, subject).await?, TokenRange::WITHOUT_ITEMS)
             .await?
-            .rendered(render))
+            .rendered(render)
+            .boxed()
+            .await)
     }
 
     /// One token's balances, or one item's. Of the unexplained events, only that token's are counted.
@@ -205,17 +207,32 @@ impl Asked {
         together.map(|some| (self.shard_of(&some[0]), some.to_vec())).collect()
     }
 
-    fn rendered<T: Send + 'static>(self, render: fn(Rows) -> T) -> Parts<T> {
-        self.by_shard(move |asked, shard| async move {
-            let (sheet, tokens) = asked.sheet(shard, Kinds::ALL).await?;
-            Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
-        })
+    /// A subject whose size is not known is read at once. If it turns out to be a giant, it is read again in the finest shards.
+    async fn rendered<T: Send + 'static>(mut self, render: fn(Rows) -> T) -> Parts<T> {
+        if let (None, &[all]) = (self.bytes, &self.shards[..]) {
+            match self.part(all, self.service.unsharded_bytes, render).await {
+                Err(HoldingsError::Limit(_)) => (self.shards, self.bytes) = (all.finest().collect(), Some(GIANT_BYTES)),
+                whole => return stream::iter([whole]).boxed(),
+            }
+        }
+        self.by_shard(move |asked, shard| async move { asked.part(shard, u64::MAX, render).await })
     }
 
-    async fn sheet(&self, shard: TokenRange, kinds: Kinds) -> Result<(Sheet, Tokens), HoldingsError> {
+    async fn part<T: Send + 'static>(
+        &self,
+        shard: TokenRange,
+        most_bytes: u64,
+        render: fn(Rows) -> T,
+    ) -> Result<(T, Warnings), HoldingsError> {
+        let (sheet, tokens) = self.sheet(shard, Kinds::ALL, most_bytes).await?;
+        Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
+    }
+
+    async fn sheet(&self, shard: TokenRange, kinds: Kinds, most_bytes: u64) -> Result<(Sheet, Tokens), HoldingsError> {
         let Self { service, as_of, definition, .. } = self;
-        let (mut sheets, tokens) =
-            service.sheets(as_of, std::slice::from_ref(definition), (shard, kinds), service.tokens(as_of)).await?;
+        let (mut sheets, tokens) = service
+            .sheets(as_of, std::slice::from_ref(definition), (shard, kinds), most_bytes, service.tokens(as_of))
+            .await?;
         Ok((sheets.remove(0), tokens))
     }
 
@@ -341,8 +358,9 @@ impl Asked {
     /// The events through the bound that name the wallets. Items add nothing to them.
     pub async fn wallets_warnings(&self) -> Result<Warnings, HoldingsError> {
         let asked = self.service.asked_for(&self.as_of, self.definition.clone(), TokenRange::WITHOUT_ITEMS).await?;
-        let parts = asked
-            .by_shard(async |asked, shard| asked.sheet(shard, Kinds::COUNTS).await.map(|(sheet, _)| sheet.warnings));
+        let parts = asked.by_shard(async |asked, shard| {
+            asked.sheet(shard, Kinds::COUNTS, u64::MAX).await.map(|(sheet, _)| sheet.warnings)
+        });
         let mut warnings = Warnings::default();
         parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add_wallets(part));
         Ok(warnings)

@@ -117,7 +117,7 @@ impl Holdings {
             let (definitions, block) =
                 (batch.iter().map(|(definition, _)| definition.clone()).collect_vec(), as_of.block);
             async move {
-                let (sheets, tokens) = self.sheets(as_of, &definitions, (shard, Kinds::ALL), tokens).await?;
+                let (sheets, tokens) = self.sheets(as_of, &definitions, (shard, Kinds::ALL), u64::MAX, tokens).await?;
                 let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
                     let holds = &definition.stakes;
                     let sums = books.owned(shard, holds, block).filter(|it| it.wallet.is_none());

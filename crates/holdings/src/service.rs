@@ -24,6 +24,8 @@ pub struct Config {
     pub cache_bytes: u64,
     /// The most memory for the rows of one answer that is not given in parts.
     pub whole_bytes: usize,
+    /// Whole balances with more bytes of legs are summed a range of tokens at a time, even without stored sums.
+    pub unsharded_bytes: u64,
     /// How long a node may be silent before its work is begun another way as well. One that works on a call says so
     /// every 40 ms. Going by elapsed time instead would double the traffic just when a link is full.
     pub look_up_silence: Duration,
@@ -38,6 +40,7 @@ impl Default for Config {
             sums: sums::Config::default(),
             cache_bytes: 256 << 20,
             whole_bytes: 1 << 30,
+            unsharded_bytes: 32 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
             limits: Limits::default(),
@@ -54,6 +57,7 @@ pub struct Holdings {
     pub(crate) sheets: Sheets,
     pub(crate) running: Kept,
     pub(crate) whole_bytes: usize,
+    pub(crate) unsharded_bytes: u64,
 }
 
 impl Holdings {
@@ -76,6 +80,7 @@ impl Holdings {
             sheets: cache(config.cache_bytes / 2, |_, sheet: &Sheet| sheet.bytes()),
             running: Kept::new(config.cache_bytes / 2),
             whole_bytes: config.whole_bytes,
+            unsharded_bytes: config.unsharded_bytes,
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.remote, &*this.store).await });
         holdings.serve(routes, |_, Greeting| async { Ok(()) });

@@ -17,11 +17,13 @@ pub type Sheets = Cache<(Key, Height, (TokenRange, Kinds), (TokensVersion, Decod
 
 impl Holdings {
     /// Each definition's balances at the bound, or as much of them as `kinds` give. `tokens` is awaited while they are read.
+    /// See [`Focus::most_bytes`](holdings_index::order::Focus::most_bytes).
     pub(crate) async fn sheets(
         &self,
         as_of: &AsOf,
         definitions: &[Arc<Definition>],
         (shard, kinds): (TokenRange, Kinds),
+        most_bytes: u64,
         tokens: impl Future<Output = Result<Tokens, HoldingsError>> + Send,
     ) -> Result<(Vec<Sheet>, Tokens), HoldingsError> {
         let (block, versions) = (as_of.block, (as_of.tokens, as_of.decoder, as_of.view.index_generation));
@@ -32,7 +34,7 @@ impl Holdings {
             return Ok((vec![known], tokens.await?));
         }
         let mut order = as_of.order(definitions.to_vec(), shard, Span::new(0, block + 1), Detail::Net);
-        order.focus.kinds = kinds;
+        (order.focus.kinds, order.focus.most_bytes) = (kinds, most_bytes);
         let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
         let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());
         let make = move || {

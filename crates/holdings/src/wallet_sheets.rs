@@ -32,8 +32,9 @@ impl Holdings {
         let read = async |batch: Vec<(Height, Address)>| {
             let as_of = AsOf { block: batch[0].0, ..as_of.clone() };
             let wallets = batch.iter().map(|it| Arc::new(Definition::of_wallet(it.1))).collect_vec();
-            let (sheets, _) =
-                self.sheets(&as_of, &wallets, (TokenRange::ALL, Kinds::AMOUNTS), future::ok(tokens.clone())).await?;
+            let (sheets, _) = self
+                .sheets(&as_of, &wallets, (TokenRange::ALL, Kinds::AMOUNTS), u64::MAX, future::ok(tokens.clone()))
+                .await?;
             let bytes = sheets.iter().map(|sheet| size_of::<Sheet>() + sheet.bytes()).sum();
             if memory.used_by_request() + bytes > memory.limit() {
                 let advice = "compare fewer funds (--fund), or add up each fund's wallets (--sum-wallets)";

@@ -124,6 +124,18 @@ impl Routes {
         self.add(true, move |call: C, _| handler(call).map(|reply| frame(Kind::Reply, &reply)).into_stream().boxed());
     }
 
+    /// The same for a handler that has taken room for its reply. That is kept while the reply is being sent.
+    pub fn handle_large_question<C: Call, R: Send + Sync + 'static, F>(
+        &mut self,
+        handler: impl Fn(C) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = (C::Reply, R)> + Send + 'static,
+    {
+        self.add(true, move |call: C, _| {
+            handler(call).map(|(reply, room)| frame(Kind::Reply, &reply).holding(room)).into_stream().boxed()
+        });
+    }
+
     /// The stream is polled as fast as the caller reads, and dropped when the caller goes away.
     pub fn handle_stream<C: Call, S>(&mut self, handler: impl Fn(C) -> S + Send + Sync + 'static)
     where
@@ -262,7 +274,7 @@ impl Serving {
                 _ = reader.read_u8() => return Err(io::ErrorKind::ConnectionAborted.into()),
             },
         };
-        last.1.send(last.0).await
+        last.1.send_and_release(last.0).await
     }
 }
 

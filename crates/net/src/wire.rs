@@ -32,6 +32,9 @@ const KEEPALIVE: Duration = Duration::from_secs(10);
 /// How long one of a host's addresses may be silent before the next is tried beside it, as in RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(100);
 
+/// A caller that has stopped reading keeps a reply's room from others for no longer.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
 const HEADER_BYTES: usize = 5;
 
 /// Connects to the first of `address`'s IP addresses that accepts.
@@ -86,7 +89,7 @@ pub(crate) enum Kind {
 }
 
 /// A frame that is ready to be sent.
-pub(crate) struct Frame(Vec<u8>);
+pub(crate) struct Frame(Vec<u8>, Option<Box<dyn Send + Sync>>);
 
 impl Frame {
     pub fn new(kind: Kind, value: &impl Serialize) -> Result<Self, String> {
@@ -98,11 +101,11 @@ impl Frame {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
         bytes.push(kind as u8);
         bytes.extend((length as u32).to_le_bytes());
-        postcard::to_io(value, bytes).map(Self).map_err(unencodable)
+        postcard::to_io(value, bytes).map(|bytes| Self(bytes, None)).map_err(unencodable)
     }
 
     pub fn empty(kind: Kind) -> Self {
-        Self(vec![kind as u8, 0, 0, 0, 0])
+        Self(vec![kind as u8, 0, 0, 0, 0], None)
     }
 
     pub fn refusal(reason: String) -> Self {
@@ -115,6 +118,22 @@ impl Frame {
 
     pub fn is_last(&self) -> bool {
         [Kind::Reply, Kind::Refusal, Kind::Misdirected].iter().any(|&kind| kind as u8 == self.0[0])
+    }
+
+    /// With something that stands for its memory.
+    pub fn holding(self, room: impl Send + Sync + 'static) -> Self {
+        Self(self.0, Some(Box::new(room)))
+    }
+
+    /// What it holds is dropped once it has been sent, or after [`LONGEST_HOLD`].
+    pub async fn send_and_release(mut self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let (room, mut sending) = (self.1.take(), std::pin::pin!(self.send(to)));
+        if let Some(_room) = room
+            && let Ok(sent) = tokio::time::timeout(LONGEST_HOLD, &mut sending).await
+        {
+            return sent;
+        }
+        sending.await
     }
 
     pub async fn send(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {

@@ -55,7 +55,7 @@ pub use placement::{holders, stores_by_draw};
 pub use publish::{NewFiles, Unpublished};
 pub use ranges::coalesce;
 pub use remote::{Behind, Patience, Remote, RemoteError};
-pub use remote_task::{RemoteTask, on_holders, usual_holder};
+pub use remote_task::{PAGES_PER_CALL, RemoteTask, on_holders, usual_holder};
 pub use rounds::{Chore, Rounds};
 pub use scrub::{CheckReport, NodeCheck, check, check_archive};
 pub use strays::Strays;

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const CALLS_AT_ONCE: usize = 256;
 
 /// The most pages of events that one call reads: about 32 segments. It bounds a reply, and the work lost with a node.
-const PAGES_PER_CALL: u64 = 4096;
+pub const PAGES_PER_CALL: u64 = 4096;
 
 /// Work that is done away from its files fetches them from the same holders, which costs those far more than the work. So it
 /// begins only once each has failed, or has been silent for so long that the view may name the wrong ones.

@@ -15,6 +15,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::File;
 use ledger::runs::Shape;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -47,21 +48,37 @@ pub struct Files {
     kept: Cache<(B256, Range<u64>), Bytes>,
 }
 
-/// The lowest block at which a slice of one read ends. The others' legs from there on would be of no use.
-pub struct Horizon(AtomicU64);
-
-impl Default for Horizon {
-    fn default() -> Self {
-        Self(Height::MAX.into())
-    }
+/// A slice for which a read had no room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Withheld {
+    pub bytes: u64,
+    /// Its [`Slice::end`].
+    pub end: Height,
 }
 
-impl Horizon {
+/// Each with the place of its account.
+pub type Offers = Vec<(u32, Result<Slice, Withheld>)>;
+
+/// What the shards that are read together share.
+pub struct Joint {
+    /// The lowest block at which a slice ends. The others' legs from there on would be of no use.
+    horizon: AtomicU64,
+    /// Takes room for so many more bytes of slices, if there is any.
+    take_room: Box<dyn Fn(u64) -> bool + Send + Sync>,
+    /// Whether the accounts on pages of the usual size are passed over.
+    only_large: bool,
+}
+
+impl Joint {
+    pub fn new(horizon: Height, only_large: bool, take_room: impl Fn(u64) -> bool + Send + Sync + 'static) -> Self {
+        Self { horizon: horizon.into(), take_room: Box::new(take_room), only_large }
+    }
+
     /// Those whose marks are in memory all have their say before any lane is read.
     async fn lowered_to(&self, end: Height) -> Height {
-        self.0.fetch_min(end, Relaxed);
+        self.horizon.fetch_min(end, Relaxed);
         tokio::task::yield_now().await;
-        self.0.load(Relaxed)
+        self.horizon.load(Relaxed)
     }
 }
 
@@ -84,7 +101,8 @@ impl Files {
     ///
     /// It costs about one read for each account, or one pass over the shard if that is less.
     pub async fn slices(&self, file: &File, accounts: &[Address], want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
-        self.slices_within(file, accounts, (want, &Horizon::default())).await
+        let offers = self.slices_within(file, accounts, (want, &Joint::new(Height::MAX, false, |_| true))).await?;
+        Ok(offers.into_iter().map(|(nth, slice)| (nth, slice.ok().expect("there was room for all"))).collect())
     }
 
     /// The same as one of several that are read together.
@@ -92,15 +110,18 @@ impl Files {
         &self,
         file: &File,
         accounts: &[Address],
-        (want, horizon): (&Want, &Horizon),
-    ) -> Result<Vec<(u32, Slice)>, ReadError> {
+        (want, joint): (&Want, &Joint),
+    ) -> Result<Offers, ReadError> {
         let shard = self.open(file).await?;
         if !shard.footer.span.overlaps(want.span) {
             return Ok(Vec::new());
         }
         let mut sought = Vec::from_iter(accounts.iter().map(Key::of).zip(0..));
         sought.sort_unstable();
-        let (busy, pages): (Vec<_>, Vec<_>) = shard.pages(&sought).await?.into_iter().partition(|page| page.is_busy);
+        let is_read =
+            |page: &Page<'_>| !joint.only_large || page.bytes.end - page.bytes.start > shard::PAGE_BYTES as u64;
+        let pages = shard.pages(&sought).await?.into_iter().filter(is_read);
+        let (busy, pages): (Vec<_>, Vec<_>) = pages.partition(|page| page.is_busy);
         let (mut reads, mut rest) = (Vec::new(), &pages[..]);
         while let Some(first) = rest.first() {
             let is_near = |[last, next]: &&[Page<'_>; 2]| {
@@ -108,9 +129,9 @@ impl Files {
                     .contains(&next.bytes.start)
             };
             let near = rest.split_off(..1 + rest.array_windows().take_while(is_near).count());
-            reads.push(shard.lists(near.expect("that many are left"), want).boxed());
+            reads.push(shard.lists(near.expect("that many are left"), want, joint).boxed());
         }
-        reads.extend(busy.iter().map(|page| shard.lanes(page, want, horizon).boxed()));
+        reads.extend(busy.iter().map(|page| shard.lanes(page, want, joint).boxed()));
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
     }
 
@@ -251,7 +272,7 @@ impl Shard<'_> {
     }
 
     /// The slices in some pages, which are in order and near each other.
-    async fn lists(&self, pages: &[Page<'_>], want: &Want) -> Result<Vec<(u32, Slice)>, ReadError> {
+    async fn lists(&self, pages: &[Page<'_>], want: &Want, joint: &Joint) -> Result<Offers, ReadError> {
         let (start, span) = (pages[0].bytes.start, self.footer.span);
         let (bytes, mut slices) =
             (self.read(start..pages[pages.len() - 1].bytes.end + WINDOW as u64).await?, Vec::new());
@@ -269,17 +290,23 @@ impl Shard<'_> {
                         (true, true) => (Piece::List(list.block), list.bytes()),
                         (true, false) => select::of_list(list, want.span)?,
                     };
-                    slices.extend((!piece.1.is_empty()).then(|| (nth, Slice::new(&[piece], Height::MAX))));
+                    slices.extend((!piece.1.is_empty()).then(|| (nth, piece)));
                 }
             }
         }
+        let has_room = (joint.take_room)(slices.iter().map(|(_, piece)| piece.1.len() as u64).sum());
+        let offer = |(nth, piece): (u32, (Piece, &[u8]))| match has_room {
+            true => (nth, Ok(Slice::new(&[piece], Height::MAX))),
+            false => (nth, Err(Withheld { bytes: piece.1.len() as u64, end: Height::MAX })),
+        };
+        let offers = slices.into_iter().map(offer).collect();
         // Pages in memory are read without a wait, and the caller would take a long silence for a fault.
         tokio::task::coop::consume_budget().await;
-        Ok(slices)
+        Ok(offers)
     }
 
     /// The slice of a busy account.
-    async fn lanes(&self, page: &Page<'_>, want: &Want, horizon: &Horizon) -> Result<Vec<(u32, Slice)>, ReadError> {
+    async fn lanes(&self, page: &Page<'_>, want: &Want, joint: &Joint) -> Result<Offers, ReadError> {
         let (start, end) = (page.bytes.start + BUSY_HEAD as u64, page.bytes.end);
         require(start < end)?;
         let head = self.kept(start..end.min(start + TABLE_BYTES as u64)).await?;
@@ -296,22 +323,27 @@ impl Shard<'_> {
         };
         let lanes = lanes.into_iter().zip(marks).map(|(lane, marks)| Ok((lane, lane.read_marks(&marks)?)));
         let lanes = lanes.collect::<Result<Vec<_>, Malformed>>()?;
-        let for_all = |slice: Slice| Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect());
+        let for_all =
+            |slice: Result<Slice, Withheld>| Ok(page.sought.iter().map(|&(_, nth)| (nth, slice.clone())).collect());
         if let Detail::Blocks { .. } = want.detail
             && let Some(span) = select::crowded(
                 &lanes,
                 self.footer.page_bytes.saturating_mul(1 << self.footer.place.bits) / BYTES_PER_TRANSFER,
             )
         {
-            return for_all(Slice::of_blocks(vec![span]));
+            return for_all(Ok(Slice::of_blocks(vec![span])));
         }
         let end = match want.detail {
-            Detail::Legs { at_least } => horizon.lowered_to(select::end_of_legs(&lanes, want, at_least)).await,
+            Detail::Legs { at_least } => joint.lowered_to(select::end_of_legs(&lanes, want, at_least)).await,
             _ => Height::MAX,
         };
         let pieces = select::of_lanes(&lanes, want, end);
         if pieces.is_empty() && has_all_tokens && end == Height::MAX {
             return Ok(Vec::new());
+        }
+        let bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum();
+        if !(joint.take_room)(bytes) {
+            return for_all(Err(Withheld { bytes, end }));
         }
         let ranges = Vec::from_iter(pieces.iter().map(|(_, range)| in_file(range)));
         let bytes = gather(&ranges, |range| self.read(range)).await?;
@@ -322,7 +354,7 @@ impl Shard<'_> {
             _ => slice.of_some_tokens(),
         };
         tokio::task::coop::consume_budget().await;
-        for_all(slice)
+        for_all(Ok(slice))
     }
 }
 

@@ -27,7 +27,7 @@ mod tests;
 pub use build::build;
 pub use check::each_stored_leg;
 pub use collect::{Batch, Collector};
-pub use files::{Files, Horizon};
+pub use files::{Files, Joint, Offers, Withheld};
 pub use fingerprint::fingerprint;
 pub use key::shard_of;
 pub use merge::{Part, merge, shape_for};

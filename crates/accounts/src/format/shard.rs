@@ -12,7 +12,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// A page has this many bytes at most, unless it has just one account.
-const PAGE_BYTES: usize = 4 << 10;
+pub const PAGE_BYTES: usize = 4 << 10;
 
 /// An account with more bytes than this before its last entry is *busy*. It has lanes, and a page of its own.
 pub const BUSY_BYTES: usize = 24 << 10;

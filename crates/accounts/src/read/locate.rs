@@ -2,6 +2,7 @@
 //!
 //! It may name too many blocks, and never too few. It waits for no run, since the caller can scan whatever is not covered.
 
+use super::runs::Unread;
 use super::scan::{self, PAGE_EVENTS};
 use super::turns::Class;
 use super::{Accounts, Detail, Parts, Reader, Slices, Want, holes};
@@ -59,9 +60,10 @@ impl Parts {
             Want { span, detail: Detail::Blocks { sides }, tokens: TokenRange::ALL, only: None, only_names: false };
         let mut unreadable = Vec::new();
         let mut slices: Slices = loop {
-            match self.read_runs(view, family, &accounts, &want, &unreadable, class).await {
+            match self.read_runs(view, (family, &accounts, &want), &unreadable, (class, u64::MAX)).await {
                 Ok(slices) => break slices,
-                Err(failed) => unreadable.extend(failed),
+                Err(Unread::Failed(failed)) => unreadable.extend(failed),
+                Err(Unread::TooLarge(_)) => return Ok(vec![span]),
             }
         };
         let mut holes = holes(view, family, span, &unreadable);

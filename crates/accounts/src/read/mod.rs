@@ -8,6 +8,7 @@ mod locate;
 pub mod patience;
 pub(crate) mod recent;
 pub(crate) mod remembered;
+mod replies;
 mod runs;
 pub(crate) mod scan;
 mod small_files;
@@ -24,6 +25,8 @@ use locator::{Locator, Spans, overlap};
 use patience::{Waited, Waits};
 use recent::Recent;
 use remembered::Memos;
+use replies::{Claim, Replies};
+use runs::Unread;
 use scan::{Length, Scanner};
 use serde::{Deserialize, Serialize};
 use small_files::SmallFiles;
@@ -87,6 +90,9 @@ pub enum ReadError {
     /// Ask again, perhaps on another node.
     #[error("{0}")]
     Unavailable(String),
+    /// Ask for fewer blocks, tokens or accounts. Only a caller that has set a limit gets this.
+    #[error("the legs that were asked for take {0} bytes")]
+    TooLarge(u64),
 }
 
 impl From<store::StoreError> for ReadError {
@@ -133,6 +139,8 @@ impl Accounts {
 pub struct ReadConfig {
     /// Half of it is for the tip, and is used only as far as the tip is busy.
     pub cache_bytes: u64,
+    /// For the slices that this node is reading or sending for questions. Jobs have as much again.
+    pub reply_bytes: u64,
     /// How long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
     pub silence: [Duration; 2],
     /// A scan of more pages than this for each store is long. The default takes each about a second.
@@ -149,6 +157,7 @@ impl Default for ReadConfig {
     fn default() -> Self {
         Self {
             cache_bytes: 256 << 20,
+            reply_bytes: runtime::cores().clamp(2, 16) as u64 * (64 << 20),
             silence: [120, 1500].map(Duration::from_millis),
             long_scan_pages: 2048,
             vast_events: 1 << 24,
@@ -170,6 +179,7 @@ pub(crate) struct Parts {
     /// Those that this node keeps whole, and how they are read.
     small_files: (Arc<SmallFiles>, Arc<Files>),
     pub turns: Turns,
+    replies: Replies,
     pub recent: Recent,
     pub scanner: Scanner,
     pub waits: Waits,
@@ -188,7 +198,8 @@ impl Reader {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let ReadConfig { cache_bytes, silence, long_scan_pages, vast_events, patience, least_table_cost } = config;
+        let ReadConfig { cache_bytes, reply_bytes, silence, long_scan_pages, vast_events, patience, least_table_cost } =
+            config;
         let share = |percent: u64| cache_bytes / 100 * percent;
         let small = Arc::new(SmallFiles::new(store.clone(), share(8)));
         let parts = Arc::new(Parts {
@@ -198,6 +209,7 @@ impl Reader {
             files: Arc::new(Files::new(store.clone(), share(20))),
             small_files: (small.clone(), Arc::new(Files::new(small, share(2)))),
             turns: Turns::new(),
+            replies: Replies::new(reply_bytes),
             recent: Recent::new(store.clone(), share(55)),
             scanner: Scanner::new(store, share(5), long_scan_pages),
             waits: Waits::new(patience),
@@ -221,7 +233,20 @@ impl Reader {
         accounts: &[Address],
         want: Want,
     ) -> Result<Found, ReadError> {
-        self.0.read(view.clone(), family, accounts, want, Class::LookUp).boxed().await
+        self.read_up_to(view, family, accounts, want, u64::MAX).await
+    }
+
+    /// The same, but [`ReadError::TooLarge`] in place of a second round of calls that would bring it to over `most_bytes`.
+    /// The first gives up to 32 MiB from each holder.
+    pub async fn read_up_to(
+        &self,
+        view: &View,
+        family: Family,
+        accounts: &[Address],
+        want: Want,
+        most_bytes: u64,
+    ) -> Result<Found, ReadError> {
+        self.0.read(view.clone(), family, accounts, want, (Class::LookUp, most_bytes)).boxed().await
     }
 
     /// The same at a low priority, for a job. It may wait for runs too, but is never [`ReadError::NotReady`].
@@ -231,8 +256,29 @@ impl Reader {
         family: Family,
         accounts: &[Address],
         want: Want,
+        most_bytes: u64,
     ) -> Result<Found, ReadError> {
-        store::in_background(self.0.read(view.clone(), family, accounts, want, Class::Background).boxed()).await
+        let read = self.0.read(view.clone(), family, accounts, want, (Class::Background, most_bytes));
+        store::in_background(read.boxed()).await
+    }
+
+    /// About how many bytes [`Self::read_in_background`] would give for each account. It leaves out holes.
+    ///
+    /// With `only_large` it also leaves out each run in which the account has under 4 KiB, and so reads little but directories.
+    pub async fn sizes(
+        &self,
+        view: &View,
+        family: Family,
+        accounts: &[Address],
+        want: &Want,
+        only_large: bool,
+    ) -> Vec<u64> {
+        let (accounts, claim) = (Accounts::new(accounts), if only_large { Claim::LargeSizes } else { Claim::Sizes });
+        let by_number =
+            store::in_background(self.0.sizes_in_runs(view, (family, &accounts, want), claim).boxed()).await;
+        let mut sizes = vec![0; by_number.len()];
+        accounts.places.iter().zip(by_number).for_each(|(&place, bytes)| sizes[place as usize] = bytes);
+        sizes
     }
 }
 
@@ -244,7 +290,7 @@ impl Parts {
         family: Family,
         accounts: &[Address],
         mut want: Want,
-        class: Class,
+        (class, most_bytes): (Class, u64),
     ) -> Result<Found, ReadError> {
         if accounts.is_empty() || want.span.is_empty() {
             return Ok(Found { slices: Vec::new(), want, contracts: view.contracts.clone() });
@@ -277,7 +323,7 @@ impl Parts {
                 }
             };
             let (from_runs, from_recent, scanned) = futures::join!(
-                self.read_runs(&view, family, &accounts, &want, &unreadable, class),
+                self.read_runs(&view, (family, &accounts, &want), &unreadable, (class, most_bytes)),
                 self.read_recent(&view, family, &accounts, (&small, span), class),
                 scanned
             );
@@ -290,7 +336,9 @@ impl Parts {
                     }
                     return Ok(Found { slices, want, contracts: view.contracts.clone() });
                 }
-                (from_runs, _) => unreadable.extend(from_runs.err().into_iter().flatten()),
+                (Ok(_), None) => {}
+                (Err(Unread::Failed(runs)), _) => unreadable.extend(runs),
+                (Err(Unread::TooLarge(bytes)), _) => return Err(ReadError::TooLarge(bytes)),
             }
             patience::move_on(&self.remote, &mut view, span);
         }

@@ -91,8 +91,44 @@ async fn a_read_whose_runs_are_merged_and_deleted_under_it_takes_the_merge() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_a_holder_has_no_room_for_comes_once_in_a_second_round_or_is_only_measured() {
+    let world = World::with_events(150_000, 16, ReadConfig { reply_bytes: 32 << 10, ..ReadConfig::default() }).await;
+    world.index(&[windows(0, 2), windows(3, 14)], 1, None).await;
+    world.index(&[windows(2, 3), windows(14, 16)], 2, None).await;
+    let (view, family, span) = (world.view(), Family::Balances, Span::new(7, 1000));
+    let accounts = world.accounts(&view, family).await;
+    let expected = world.expected(&view, family, &accounts, span).await;
+    for reader in world.readers() {
+        let found = reader.read(&view, family, &accounts, all_legs(span)).await.unwrap();
+        assert!(found.want.span == span && legs_of(&found) == expected);
+        let refusal = reader.read_up_to(&view, family, &accounts[..1], all_legs(span), 1000).await.err();
+        let sizes = async |only_large| reader.sizes(&view, family, &accounts, &all_legs(span), only_large).await;
+        let (all, large) = (sizes(false).await, sizes(true).await);
+        let mut read = vec![0; accounts.len()];
+        found.slices.iter().for_each(|(nth, slice)| read[*nth as usize] += slice.bytes() as u64);
+        // A slice also has a few bytes for each of its pieces.
+        assert!(all.iter().zip(&read).all(|(&size, &read)| size <= read && read <= size + size / 50 + 16));
+        assert!(all.iter().zip(&large).all(|(all, large)| large <= all && all - large < 2 * 4096));
+        assert!(large.iter().filter(|&&it| it > 0).count() < accounts.len() / 10);
+        assert!(
+            matches!(refusal, Some(ReadError::TooLarge(bytes)) if (all[0]..=read[0]).contains(&bytes)),
+            "{refusal:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_busy_account_ends_the_span_for_all_sources() {
-    let world = World::with_events(150_000, 16, ReadConfig::default()).await;
+    ends_the_span(ReadConfig::default()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_account_that_was_withheld_ends_the_span_too() {
+    ends_the_span(ReadConfig { reply_bytes: 4096, ..ReadConfig::default() }).await;
+}
+
+async fn ends_the_span(config: ReadConfig) {
+    let world = World::with_events(150_000, 16, config).await;
     world.index(&[windows(0, 2), windows(3, 14)], 1, None).await;
     let (view, family) = (world.view(), Family::Balances);
     let accounts = &world.accounts(&view, family).await[..2];
@@ -309,7 +345,7 @@ async fn a_job_and_a_scan_that_is_not_long_are_never_refused() {
         let (view, family, span, reader) = (world.view(), Family::Balances, windows(0, 40), &world.forgetful);
         let (accounts, start) = (world.accounts(&view, family).await, std::time::Instant::now());
         let found = match is_job {
-            true => reader.read_in_background(&view, family, &accounts[..1], all_legs(span)).await,
+            true => reader.read_in_background(&view, family, &accounts[..1], all_legs(span), u64::MAX).await,
             false => reader.read(&view, family, &accounts[..1], all_legs(span)).await,
         };
         assert!(start.elapsed() >= MOMENT, "it waits for runs first");

@@ -15,9 +15,9 @@ use crate::order::{Detail, Extent, Focus, Kinds};
 use crate::posting::Kind;
 use crate::section::Excerpt;
 use accounts::format::{Slice, shard_of};
-use accounts::{TokenRange, Want};
+use accounts::{ReadError, TokenRange, Want};
 use corvid::{Address, Span};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use ledger::{Contracts, Ownership, View};
 use std::sync::Arc;
@@ -213,9 +213,11 @@ impl Direct<'_> {
         turn: &mut Option<Turn>,
     ) -> Result<Attempt, HoldingsError> {
         let (Self { accounts, view, .. }, family) = (self, self.extent.family);
+        let window_bytes = if want.span.len() > 1 { self.room.window_bytes as u64 } else { u64::MAX };
         let read = |start: usize| {
             let some = &wallets[start..wallets.len().min(start + self.room.wallets_per_read)];
-            let found = accounts.read(view, family, some, want.clone()).boxed();
+            let found =
+                accounts.read_up_to(view, family, some, want.clone(), window_bytes.min(self.focus.most_bytes)).boxed();
             found.map(move |found| found.map(|found| (some, found)))
         };
         let mut reads = stream::iter((0..wallets.len()).step_by(self.room.wallets_per_read))
@@ -225,7 +227,13 @@ impl Direct<'_> {
         let mut window =
             Window { slices: Vec::new(), contracts: Vec::new(), want: want.clone(), bytes: 0, _turn: None };
         let mut done = 0;
-        while let Some((some, found)) = reads.try_next().await? {
+        while let Some(read) = reads.next().await {
+            let (some, found) = match read {
+                Err(ReadError::TooLarge(bytes)) if bytes <= self.focus.most_bytes => {
+                    return Ok(Attempt::Exceeds(window.bytes + bytes as usize));
+                }
+                read => read?,
+            };
             done += some.len();
             window.want.span.end = window.want.span.end.min(found.want.span.end);
             window.bytes += found.slices.iter().map(|(_, slice)| slice.bytes()).sum::<usize>();

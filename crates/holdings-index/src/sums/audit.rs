@@ -51,10 +51,11 @@ impl Sums {
         let (wallets, _) = blocking(move || Load::new(&all, rest)).await;
         while !rest.is_empty() {
             let most_legs = (self.config.file_bytes / super::legs::LEG_BYTES) as u64;
-            let parts: Vec<_> = Legs::new(family, rest)
-                .read((&self.accounts, view), (&wallets, 0..wallets.len(), WALLETS_PER_READ), most_legs)
+            let parts: Vec<Option<_>> = Legs::new(family, rest)
+                .read((&self.accounts, view), (&wallets, 0..wallets.len(), WALLETS_PER_READ), (most_legs, u64::MAX))
                 .try_collect()
                 .await?;
+            let parts = parts.into_iter().map(|part| part.expect("there was no limit")).collect_vec();
             let end = parts.iter().map(|part| part.span.end).min().unwrap_or(rest.end);
             let (mut legs, owners) = (Legs::new(family, Span::new(rest.start, end)), owners.clone());
             parts.into_iter().for_each(|part| legs.add(&wallets, part));

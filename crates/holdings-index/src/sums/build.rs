@@ -4,7 +4,7 @@
 //! only then shares out the work among its cores.
 
 use super::job::{JobError, Outcome, checked_file, least_room};
-use super::legs::{LEG_BYTES, Legs, Load, READS_AT_ONCE, events_in};
+use super::legs::{Legs, Load, READS_AT_ONCE, events_in};
 use super::{Sums, divide, postings};
 use crate::HoldingsError;
 use crate::definition::Definition;
@@ -20,12 +20,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// The most rows of several members that one job takes.
 const MOST_ROWS: u64 = 1 << 23;
 
-/// Every part by block of one member would seek all its wallets again. So its job may hold this much for each row, up to so many
-/// times as much as others.
-const BYTES_PER_ROW: usize = 1024;
-const GIANT_TIMES: usize = 4;
-
-/// So many wallets are read first, to see how large a job is. That sample grows so many times over until it has half a file's
+/// So many wallets are read first, to see whether a job may be too large. That sample grows so many times over until it has half a file's
 /// bytes, since two busy wallets can make a smaller one far too large.
 const SAMPLED_WALLETS: usize = 256;
 const SAMPLE_GROWTH: usize = 8;
@@ -39,8 +34,8 @@ type Owners = Arc<[(Arc<Definition>, Arc<Member>)]>;
 enum Read<'a> {
     /// With how many legs each wallet has, and the turn of a large job.
     Whole(Legs, Vec<(Address, u64)>, Option<SemaphorePermit<'a>>),
-    /// It is to be so many jobs.
-    TooLarge(u64, Vec<(Address, u64)>, Load),
+    /// With its wallets.
+    TooLarge(Vec<Address>, Load),
 }
 
 impl Sums {
@@ -74,54 +69,76 @@ impl Sums {
                 Some(change) => Ok(Outcome::Change(change)),
                 None => self.write_files(view, (pieces, owners), legs, grant).boxed().await.map(Outcome::Files),
             },
-            Read::TooLarge(count, counts, load) => match self.set_apart(view, &pieces, counts, events).await {
-                Some(change) => Ok(Outcome::Change(change)),
-                None => Ok(Outcome::Parts(divide::by_cost(view, family, &pieces, count, load.is_mostly_apart()))),
-            },
+            Read::TooLarge(wallets, load) => {
+                if let Some(change) = self.set_apart(view, &pieces, load.legs(&wallets), events).await {
+                    return Ok(Outcome::Change(change));
+                }
+                let (view, size) = (view.clone(), (load.foreseen() as u64, self.room_for_legs(&owners) as u64));
+                let parts = blocking(move || {
+                    let weights = pieces.into_iter().zip(load.weights(&wallets, &owners)).collect_vec();
+                    divide::by_cost(&view, family, &weights, size, load.is_mostly_apart())
+                });
+                Ok(Outcome::Parts(parts.await))
+            }
         }
     }
 
+    /// A job that seems too large has its other wallets surveyed, and is divided only if it is. So its parts mostly fit at once.
     async fn read_index(&self, view: &View, mut legs: Legs, owners: &Owners) -> Result<Read<'_>, HoldingsError> {
-        let (span, all) = (legs.span(), owners.clone());
-        let (events, most_legs) = (events_in(view, span, u64::MAX), (2 * self.config.file_bytes / LEG_BYTES) as u64);
+        let (span, all, index) = (legs.span(), owners.clone(), (&*self.accounts, view));
         let (wallets, mut load) = blocking(move || Load::new(&all, span)).await;
-        let (room, mut turn) = (self.room_for_legs(owners), None);
-        while load.done() < wallets.len() {
-            let (done, half) = (load.done(), self.config.file_bytes / 2);
-            let is_sample = load.read() < half;
+        let (room, half) = (self.room_for_legs(owners), self.config.file_bytes / 2);
+        let (can_divide, mut is_surveyed, mut turn) = (span.len() > 1 || owners.len() > 1, false, None);
+        let foreseen =
+            |load: &Load, is_surveyed: bool| if is_surveyed || load.read() >= half { load.foreseen() } else { 0 };
+        // Once it is under way, to divide it would waste what it has read.
+        let most = |load: &Load| if load.read() < room / 2 { room / 2 * 3 } else { room * 3 };
+        let needs_turn = |foreseen: usize| foreseen > self.config.file_bytes / 2 * 3;
+        let mut was_refused = false;
+        loop {
+            let done = load.done();
+            if can_divide && !is_surveyed && (was_refused || foreseen(&load, false) > most(&load)) {
+                load.expect(legs.survey(index, &wallets[done..]).await);
+                (is_surveyed, was_refused) = (true, false);
+            }
+            if is_surveyed && (was_refused || load.foreseen() > most(&load)) {
+                return Ok(Read::TooLarge(wallets, load));
+            } else if turn.is_none() && needs_turn(foreseen(&load, is_surveyed)) {
+                turn = self.large_jobs.acquire().await.ok();
+            }
+            if done == wallets.len() {
+                return Ok(Read::Whole(legs, load.legs(&wallets), turn));
+            }
+            let is_sample = !is_surveyed && load.read() < half;
             let end = wallets.len().min(if is_sample { SAMPLED_WALLETS.max(done * SAMPLE_GROWTH) } else { usize::MAX });
-            let step = (half * done / load.read().max(1)).min((end - done).div_ceil(READS_AT_ONCE));
-            let mut parts = legs.read((&self.accounts, view), (&wallets, done..end, step), most_legs);
+            let (known, bytes) = if is_surveyed { (wallets.len(), load.foreseen()) } else { (done, load.read()) };
+            let step = (half * known / bytes.max(1)).min((end - done).div_ceil(READS_AT_ONCE));
+            // Nothing large is fetched without a turn.
+            let limit = if turn.is_some() || is_surveyed { room * 3 } else { self.config.file_bytes / 2 * 3 };
+            let most_bytes = if can_divide { limit as u64 } else { u64::MAX };
+            let mut parts = legs.read(index, (&wallets, done..end, step), (u64::MAX, most_bytes));
             while let Some(part) = parts.try_next().await? {
-                // What ends early stands for the whole span.
-                let is_whole = part.span == span;
-                let times = if is_whole { 1 } else { (events / events_in(view, part.span, u64::MAX).max(1)).max(2) };
-                load.add(&part, times);
-                let foreseen = if load.read() < half { 0 } else { load.foreseen() };
-                // Once it is under way, to divide it would waste what it has read.
-                let is_too_large = foreseen > if load.read() < room / 2 { room / 2 * 3 } else { room * 3 };
-                if (is_too_large || !is_whole) && (span.len() > 1 || owners.len() > 1) {
-                    let count = (load.foreseen().div_ceil(room) as u64).max(times);
-                    return Ok(Read::TooLarge(count, load.legs(&wallets), load));
-                }
+                let Some(part) = part else {
+                    was_refused = true;
+                    break;
+                };
+                load.add(&part);
                 legs.add(&wallets, part);
-                if turn.is_none() && foreseen > self.config.file_bytes / 2 * 3 {
+                let foreseen = foreseen(&load, is_surveyed);
+                if turn.is_none() && needs_turn(foreseen) {
                     turn = self.large_jobs.try_acquire().ok();
-                    if turn.is_none() {
-                        // Reads that were left standing could hold up the jobs whose turn it is.
-                        drop(parts);
-                        turn = self.large_jobs.acquire().await.ok();
-                        break;
-                    }
+                }
+                // The reads under way are dropped: left standing, they could hold up the jobs whose turn it is.
+                if (can_divide && foreseen > most(&load)) || (turn.is_none() && needs_turn(foreseen)) {
+                    break;
                 }
             }
         }
-        Ok(Read::Whole(legs, load.legs(&wallets), turn))
     }
 
     fn room_for_legs(&self, owners: &Owners) -> usize {
         let (usual, rows) = (self.config.job_bytes, if let [(_, only)] = &owners[..] { only.rows } else { 0 });
-        (rows as usize * BYTES_PER_ROW).clamp(usual, GIANT_TIMES * usual)
+        divide::room_for_one(usual as u64, rows.into()) as usize
     }
 
     async fn set_apart(
@@ -151,7 +168,8 @@ impl Sums {
         let threads = &Semaphore::new(cores);
         let write = |pieces: Vec<Piece>| {
             let (work, own) = (work.clone(), pieces.clone());
-            let shares = if let [only] = pieces[..] { (least_room(view, only) / most).clamp(1, cores) } else { 1 };
+            let shares =
+                if let [only] = pieces[..] { (least_room(view, only) / (2 * most)).clamp(1, cores) } else { 1 };
             async move {
                 let turn = threads.acquire_many(shares as u32).await;
                 let bytes = blocking(move || work.file(&own)).await?;

@@ -10,15 +10,33 @@ use ledger::sums::Piece;
 /// To seek one wallet in a run costs about as much as a pass over so many of its legs.
 const LEGS_PER_SEEK: u64 = 512;
 
+/// Every part by block of one member would seek all its wallets again. So its job may hold this much for each row, up to so many
+/// times as much as others.
+const BYTES_PER_ROW: u64 = 1024;
+const GIANT_TIMES: u64 = 4;
+
+/// The bytes of legs that the job of one member may hold, where others hold the `usual`.
+pub fn room_for_one(usual: u64, rows: u64) -> u64 {
+    (rows * BYTES_PER_ROW).clamp(usual, GIANT_TIMES * usual)
+}
+
 pub fn rows_of(view: &State, pieces: &[Piece]) -> u64 {
     pieces.iter().map(|(member, _)| u64::from(view.sums.members[member].rows)).sum()
 }
 
-/// About `count` parts of some members' pieces of the same blocks, cut so that they read least of the index.
+/// At least two parts of some members' pieces of the same blocks, which have `bytes` in all and are to have about `room` each. They are
+/// cut so that they read least of the index. A member has the weight of what it stores.
 ///
 /// Each part passes over the runs that have any of its blocks, or seeks its wallets there. So a backfill's first runs, which are
 /// many, call for parts by block, and a few merged ones for parts by member. But those would each read the wallets that are apart.
-pub fn by_cost(view: &State, family: Family, pieces: &[Piece], count: u64, is_mostly_apart: bool) -> Vec<Vec<Piece>> {
+pub fn by_cost(
+    view: &State,
+    family: Family,
+    weights: &[(Piece, u64)],
+    (bytes, room): (u64, u64),
+    is_mostly_apart: bool,
+) -> Vec<Vec<Piece>> {
+    let (pieces, count) = (&weights.iter().map(|it| it.0).collect_vec(), bytes.div_ceil(room).max(2));
     let (span, rows, runs) = (pieces[0].1, rows_of(view, pieces), &view.accounts.of(family).by_id);
     let groups = |spans: &[Span]| count.div_ceil(spans.len() as u64);
     let cost = |spans: &Vec<Span>| {
@@ -28,9 +46,15 @@ pub fn by_cost(view: &State, family: Family, pieces: &[Piece], count: u64, is_mo
     let fewer = (0..count.ilog2()).map(|bits| 1 << bits).filter(|_| pieces.len() > 1 && !is_mostly_apart);
     let cuts = fewer.chain([count]).map(|count| if count == 1 { vec![span] } else { cut(view, span, count) });
     let spans = cuts.min_by_key(cost).expect("there is one at least");
-    let groups = if groups(&spans) > 1 { by_member(view, pieces, groups(&spans)) } else { vec![pieces.to_vec()] };
-    let part = |(span, group): (Span, &Vec<Piece>)| group.iter().map(|&(member, _)| (member, span)).collect();
-    spans.into_iter().cartesian_product(&groups).map(part).collect()
+    let parts_in = |&span: &Span| {
+        let shares = weights.iter().map(|&((member, _), bytes)| ((member, span), bytes / spans.len() as u64));
+        match groups(&spans) {
+            1 => vec![shares.map(|it| it.0).collect()],
+            _ => into_files(view, &shares.collect_vec(), room, |it| room_for_one(room, rows_of(view, &[it]))),
+        }
+    };
+    let parts = spans.iter().flat_map(parts_in).collect_vec();
+    if parts.len() > 1 { parts } else { by_member(view, pieces, count) }
 }
 
 /// At least two parts, if there are several members.

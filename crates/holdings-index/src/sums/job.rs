@@ -19,7 +19,7 @@ use store::{Priority, Unpublished, blocking};
 
 /// Each piece goes through all of its member's wallets, and costs each question a read. So that of a giant may have this much
 /// for each row.
-const BYTES_PER_ROW: usize = 128;
+const BYTES_PER_ROW: usize = 64;
 
 /// Two trees are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;

@@ -5,7 +5,7 @@ use crate::definition::{Definition, end_of};
 use crate::posting::Kind;
 use crate::section::Malformed;
 use accounts::format::{Slice, shard_of};
-use accounts::{Detail, Family, Leg, TokenRange, Total, Visitor, Want, each_leg};
+use accounts::{Detail, Family, Leg, ReadError, TokenRange, Total, Visitor, Want, each_leg};
 use corvid::{Address, Span};
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -24,6 +24,10 @@ pub const READS_AT_ONCE: usize = 4;
 
 /// Wallets are read in the order of so many bits of their shards. So few shards serve each read, and each is a fair sample.
 const SHARD_BITS: u8 = 16;
+
+/// A survey asks about so many wallets at once. It also reads the pages of the first few, to see what a quiet one has.
+const WALLETS_PER_SURVEY: usize = 1 << 15;
+const SAMPLED_QUIET: usize = 1024;
 
 /// About how many events some settled blocks have. It stops counting at `most`.
 pub fn events_in(view: &State, span: Span, most: u64) -> u64 {
@@ -93,19 +97,23 @@ impl Legs {
         Kind::counted_in(self.family)
     }
 
-    /// Reads wallets from the index: those at `places`, about `step` at a time. No wallet gives many more than `most_legs`.
+    /// Reads wallets from the index: those at `places`, about `step` at a time. No wallet gives many more than `most_legs` in a run.
+    /// A read of over `most_bytes` may give `None`.
     pub fn read<'a>(
         &self,
         (accounts, view): (&'a accounts::Reader, &'a View),
         (wallets, places, step): (&'a [Address], Range<usize>, usize),
-        most_legs: u64,
-    ) -> BoxStream<'a, Result<Part, HoldingsError>> {
+        (most_legs, most_bytes): (u64, u64),
+    ) -> BoxStream<'a, Result<Option<Part>, HoldingsError>> {
         let (family, want) = (self.family, Want { detail: Detail::Legs { at_least: most_legs }, ..self.want.clone() });
         let (end, step) = (places.end, step.clamp(*WALLETS_PER_READ.start(), *WALLETS_PER_READ.end()));
         let read = move |start: usize| {
             let (some, want) = (&wallets[start..end.min(start + step)], want.clone());
             let part = async move {
-                let found = accounts.read_in_background(view, family, some, want).await?;
+                let found = match accounts.read_in_background(view, family, some, want, most_bytes).await {
+                    Err(ReadError::TooLarge(_)) => return Ok(None),
+                    found => found?,
+                };
                 let accounts::Found { mut slices, want, contracts } = found;
                 let join = move || {
                     slices.sort_unstable_by_key(|it| it.0);
@@ -113,11 +121,22 @@ impl Legs {
                     slices.chunk_by(|a, b| a.0 == b.0).map(joined).collect()
                 };
                 let slices = blocking(join).await;
-                Ok(Part { places: start..start + some.len(), span: want.span, slices, contracts })
+                Ok(Some(Part { places: start..start + some.len(), span: want.span, slices, contracts }))
             };
             part.boxed()
         };
         stream::iter(places.step_by(step)).map(read).buffered(READS_AT_ONCE).boxed()
+    }
+
+    /// About how many bytes each wallet has. Only busy ones are measured, since a sample tells the others' sum well enough.
+    pub async fn survey(&self, (accounts, view): (&accounts::Reader, &View), wallets: &[Address]) -> Vec<usize> {
+        let sizes = |some, only_large| accounts.sizes(view, self.family, some, &self.want, only_large).boxed();
+        let large = stream::iter(wallets.chunks(WALLETS_PER_SURVEY).map(|some| sizes(some, true)).collect_vec());
+        let sample = sizes(&wallets[..wallets.len().min(SAMPLED_QUIET)], false);
+        let (large, sample) = futures::join!(large.buffered(READS_AT_ONCE).concat().boxed(), sample);
+        let quiet = sample.iter().zip(&large).map(|(all, large)| all.saturating_sub(*large)).sum::<u64>();
+        let others = large[sample.len()..].iter().map(|large| large + quiet / sample.len() as u64);
+        sample.iter().copied().chain(others).map(|bytes| bytes as usize).collect()
     }
 
     /// The part must have the whole span.
@@ -204,12 +223,13 @@ impl Legs {
     }
 }
 
-/// How much a job has read of each of its wallets.
+/// How much a job has read of each of its wallets, and expects of the others.
 pub struct Load {
     /// The rows that would store a wallet's legs.
     copies: Vec<usize>,
-    /// For as many wallets as have been read.
+    /// For as many wallets as have been read, or for all after a survey.
     bytes: Vec<usize>,
+    done: usize,
     /// With every copy, and the most that one wallet adds to that.
     total: usize,
     largest: usize,
@@ -226,23 +246,31 @@ impl Load {
         rows.sort_unstable();
         let wallets = rows.chunk_by(|a, b| a.1 == b.1).map(|same| (same[0].1, same.iter().filter(|row| row.2).count()));
         let (wallets, copies) = wallets.unzip();
-        (wallets, Self { copies, bytes: Vec::new(), total: 0, largest: 0 })
+        (wallets, Self { copies, bytes: Vec::new(), done: 0, total: 0, largest: 0 })
     }
 
     /// Parts must come in order.
-    pub fn add(&mut self, part: &Part, times: u64) {
-        self.bytes.resize(part.places.end, 0);
+    pub fn add(&mut self, part: &Part) {
+        self.done = part.places.end;
+        self.bytes.resize(self.bytes.len().max(self.done), 0);
+        self.bytes[part.places.clone()].fill(0);
         for (nth, slice) in &part.slices {
-            self.bytes[part.places.start + *nth as usize] += slice.bytes() * times as usize;
+            self.bytes[part.places.start + *nth as usize] = slice.bytes();
         }
         for weight in part.places.clone().map(|nth| self.bytes[nth] * self.copies[nth].max(1)) {
             (self.total, self.largest) = (self.total + weight, self.largest.max(weight));
         }
     }
 
+    /// Takes the survey of the wallets that are yet to be read.
+    pub fn expect(&mut self, bytes: Vec<usize>) {
+        self.bytes.truncate(self.done);
+        self.bytes.extend(bytes);
+    }
+
     /// How many wallets have been read.
     pub fn done(&self) -> usize {
-        self.bytes.len()
+        self.done
     }
 
     /// Their bytes, with every copy.
@@ -250,9 +278,22 @@ impl Load {
         self.total
     }
 
-    /// The bytes of all the wallets, going by those that have been read but the busiest.
+    /// The bytes of all the wallets, going by the survey, or else by those that have been read but the busiest.
     pub fn foreseen(&self) -> usize {
-        self.total + (self.total - self.largest) * (self.copies.len() - self.bytes.len()) / self.bytes.len()
+        if self.bytes.len() < self.copies.len() {
+            return self.total + (self.total - self.largest) * (self.copies.len() - self.done) / self.done.max(1);
+        }
+        self.total + (self.done..self.bytes.len()).map(|nth| self.bytes[nth] * self.copies[nth].max(1)).sum::<usize>()
+    }
+
+    /// About how much each member would store, after a survey.
+    pub fn weights(&self, wallets: &[Address], owners: &[(Arc<Definition>, Arc<Member>)]) -> Vec<u64> {
+        let bytes: HashMap<&Address, &usize> = wallets.iter().zip(&self.bytes).collect();
+        let weight = |(definition, member): &(Arc<Definition>, Arc<Member>)| {
+            let stored = definition.stakes.iter().filter(|stake| member.apart.binary_search(&stake.wallet).is_err());
+            stored.filter_map(|stake| bytes.get(&stake.wallet)).map(|&&bytes| bytes as u64).sum()
+        };
+        owners.iter().map(weight).collect()
     }
 
     pub fn is_mostly_apart(&self) -> bool {
@@ -260,7 +301,7 @@ impl Load {
         apart.map(|(bytes, _)| bytes).sum::<usize>() > self.foreseen() / 2
     }
 
-    /// About how many legs each wallet has that has been read.
+    /// About how many legs each wallet has that has been read or surveyed.
     pub fn legs(&self, wallets: &[Address]) -> Vec<(Address, u64)> {
         wallets.iter().zip(&self.bytes).map(|(&wallet, bytes)| (wallet, (bytes / LEG_BYTES) as u64)).collect()
     }

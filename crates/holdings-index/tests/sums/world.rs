@@ -89,7 +89,7 @@ impl World {
             let locating = locator::Config { builds: false, ..Default::default() };
             let locator = Locator::start(locating, ledger.clone(), store.clone(), peers.clone(), &mut routes);
             let accounts = accounts::Reader::start(
-                accounts::ReadConfig { cache_bytes: 64 << 20, silence, ..Default::default() },
+                accounts::ReadConfig { cache_bytes: 64 << 20, reply_bytes: 256 << 10, silence, ..Default::default() },
                 ledger.clone(),
                 store.clone(),
                 locator,

@@ -210,7 +210,8 @@ impl World {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
             let name = ledger.vitals().node().as_str().to_owned();
             let builds = builds && ["a", "b", "c"].contains(&name.as_str());
-            let config = layout.config(&name, builds);
+            let mut config = layout.config(&name, builds);
+            config.unsharded_bytes = if layout == Layout::Uneven { 8 << 10 } else { config.unsharded_bytes };
             let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name.as_str());
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
             let locator =
@@ -222,6 +223,7 @@ impl World {
                 cache_bytes: config.cache_bytes,
                 silence,
                 least_table_cost: u64::MAX,
+                reply_bytes: if layout == Layout::Uneven { 16 << 10 } else { ReadConfig::default().reply_bytes },
                 ..ReadConfig::default()
             };
             let accounts = accounts::Reader::start(
