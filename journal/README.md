@@ -124,6 +124,7 @@ found it, its cause, the fix and the wrong guesses.
 - [optimiser-rules](optimiser-rules.md): what each optimiser rule gains, and a check of SQL that needs no PostgreSQL
 - [admission](admission.md): turns by measured cost, one memory budget, and stopping work that does not yield
 - [serving-under-load](serving-under-load.md): where a question's time goes, and a short queue for the disk
+- [silent-peers](silent-peers.md): why a restart, a lost zone and silent sources cost so many seconds
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event
 - [analysts-questions](analysts-questions.md): a benchmark of 33 questions, and what made scans, groups and look-ups cheaper

@@ -86,6 +86,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     rejoin::conflict::start(local.clone(), routes);
     let looking = local.clone();
     routes.handle(move |call| looking.clone().share_look(call));
+    let looking = local.clone();
+    routes.handle_question(move |call| looking.clone().look_for_reader(call));
     let told = local.clone();
     routes.handle(move |dispute: node::dispute::Dispute| {
         told.look_for_dispute(&dispute.checkpoints());

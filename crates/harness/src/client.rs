@@ -3,9 +3,12 @@
 use crate::wait::until;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Method, RequestBuilder, Response, header::CONTENT_LENGTH};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -122,8 +125,29 @@ pub struct Lease {
     pub to: Option<u64>,
 }
 
+/// Looks each name up once. A load opens thousands of connections a second when nodes restart, and a resolver that fails
+/// for want of files then holds up the client for far longer than the nodes did.
+#[derive(Default)]
+struct Names(Arc<Mutex<HashMap<String, Vec<SocketAddr>>>>);
+
+impl Resolve for Names {
+    fn resolve(&self, name: Name) -> Resolving {
+        let known = self.0.clone();
+        Box::pin(async move {
+            let addresses = known.lock().get(name.as_str()).cloned();
+            let addresses = match addresses {
+                Some(addresses) => addresses,
+                None => tokio::net::lookup_host((name.as_str(), 0)).await?.collect(),
+            };
+            known.lock().insert(name.as_str().into(), addresses.clone());
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
+
 fn trusting(ca: Option<&Path>) -> Result<reqwest::Client> {
     let mut builder = reqwest::Client::builder().no_proxy().http1_only().pool_idle_timeout(None);
+    builder = builder.dns_resolver(Arc::new(Names::default()));
     if let Some(ca) = ca {
         let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
         for certificate in reqwest::Certificate::from_pem_bundle(&pem)? {

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 /// The longest wait for a peer's machine to accept. The kernel's own retries back off too far to notice a return.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 type Connection = TlsStream<Socket>;
 

@@ -21,7 +21,7 @@ mod threads;
 mod upload;
 mod wire;
 
-pub use client::{CallError, Peers, Pulse, Transfer};
+pub use client::{CONNECT_TIMEOUT, CallError, Peers, Pulse, Transfer};
 pub use credentials::{Authority, Credentials, CredentialsError};
 pub use names::look_up;
 pub use progress::Progress;

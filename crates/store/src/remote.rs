@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long a node may take over one call, even if it shows that it is working, for each [`Patience`]. A busy holder
 /// shares its time among all scans, so they end together. Giving them up would send each caller to fetch its files.
@@ -19,6 +20,9 @@ const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
 
 /// A node that is silent for this long has missed a pulse, and is examined.
 const DOUBTFUL: Duration = PULSE_INTERVAL.saturating_add(Duration::from_millis(10));
+
+/// How long look-ups prefer other holders to one whose answer another's has overtaken.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 
 /// An error in a call's reply.
 pub trait RemoteError: std::fmt::Display {
@@ -60,9 +64,14 @@ impl<'a> Attempts<'a> {
     }
 
     /// Returns at once if none is under way. It counts in steps, so that a pause of this node is not taken for their silence.
-    pub async fn until_silent_for(&self, limit: Duration) {
+    ///
+    /// The wait is short once each silent node `is_gone`.
+    pub async fn until_silent_for(&self, limit: Duration, is_gone: impl Fn(&NodeName) -> bool) {
         let mut counted = Duration::ZERO;
-        while let Some(silence) = self.silence().filter(|&silence| silence.min(counted) < limit) {
+        let is_long = |silence| {
+            silence >= limit || (silence >= STALLED && self.under_way().all(|(node, _)| is_gone(&node.info.name)))
+        };
+        while let Some(silence) = self.silence().filter(|&silence| !is_long(silence.min(counted))) {
             tokio::time::sleep(PULSE_INTERVAL).await;
             counted = counted.min(silence) + PULSE_INTERVAL;
         }
@@ -70,8 +79,11 @@ impl<'a> Attempts<'a> {
 
     /// For how long none has shown that it is working, if any is under way.
     fn silence(&self) -> Option<Duration> {
-        let under_way = self.0.iter().filter(|(_, signs)| !signs.has_failed.load(Relaxed));
-        under_way.map(|(_, signs)| signs.pulse.silence()).min()
+        self.under_way().map(|(_, signs)| signs.pulse.silence()).min()
+    }
+
+    fn under_way(&self) -> impl Iterator<Item = &(&'a Node, Arc<Signs>)> {
+        self.0.iter().filter(|(_, signs)| !signs.has_failed.load(Relaxed))
     }
 }
 
@@ -83,6 +95,8 @@ pub struct Remote {
     hedges: Arc<[Hedges; 2]>,
     /// For each node, one call whose work was begun another way, until the node is heard again.
     overtaken: Arc<Mutex<HashMap<NodeName, Weak<Signs>>>>,
+    /// When each node was last at work on a look-up that another holder answered first.
+    outrun: Arc<Mutex<HashMap<NodeName, Instant>>>,
     calls: Arc<AtomicU64>,
 }
 
@@ -94,6 +108,7 @@ impl Remote {
             peers,
             hedges: Arc::new(silences.map(Hedges::after)),
             overtaken: Arc::default(),
+            outrun: Arc::default(),
             calls: Arc::default(),
         }
     }
@@ -122,17 +137,20 @@ impl Remote {
         C: net::Call<Reply = Result<T, E>>,
     {
         match node.filter(|node| node.info.name != *self.here() && !self.is_stalled(&node.info.name, patience)) {
-            Some(node) => self.race(&Attempts::default().and(node), call(), patience, otherwise).await,
+            Some(node) => self.race(&Attempts::default().and(node), call(), patience, false, otherwise).await,
             None => otherwise.await,
         }
     }
 
     /// Makes the last of `attempts`. `otherwise` starts if that fails, or if all of them are silent.
+    ///
+    /// If it `may_be_outrun`, since the other way costs no more, that also starts beside a node that is at work and slow.
     pub(crate) async fn race<C, T, E: RemoteError>(
         &self,
         attempts: &Attempts<'_>,
         call: C,
         patience: Patience,
+        may_be_outrun: bool,
         otherwise: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E>
     where
@@ -164,10 +182,18 @@ impl Remote {
         let otherwise = async {
             doubt_if_silent();
             is_watched = self.watch(&node.info.name, signs);
-            Ok(otherwise.await)
+            let is_at_work = || !signs.has_failed.load(Relaxed) && signs.pulse.silence() < STALLED;
+            let result = otherwise.await;
+            if may_be_outrun && is_at_work() {
+                self.outrun.lock().insert(node.info.name.clone(), Instant::now());
+            }
+            Ok(result)
         };
         let ways = vec![judged.left_future(), otherwise.right_future()];
-        let first = self.hedges[patience as usize].race(ways, 1, |_| attempts.silence().unwrap_or_default()).await;
+        let hedges = &self.hedges[patience as usize];
+        // Work may take twice as long as a silence.
+        let overdue = |time: Duration| time.saturating_sub(hedges.least_silence) * u32::from(may_be_outrun);
+        let first = hedges.race(ways, 1, |time| attempts.silence().unwrap_or_default().max(overdue(time))).await;
         if is_watched && !there.is_terminated() {
             let heard = until_heard(signs.clone()).boxed();
             tokio::spawn(async move { drop(future::select(there, heard).await) });
@@ -185,10 +211,17 @@ impl Remote {
     /// Whether the node has already been silent for as long as a new call would wait, or is too slow for a look-up.
     pub(crate) fn is_stalled(&self, node: &NodeName, patience: Patience) -> bool {
         let least = STALLED.max(self.hedges[patience as usize].least_silence);
-        if matches!(patience, Patience::LookUp) && self.ledger.vitals().slow_peers.includes(node) {
+        let was_outrun = || self.outrun.lock().get(node).is_some_and(|at| at.elapsed() < PASSED_OVER_FOR);
+        if matches!(patience, Patience::LookUp) && (self.ledger.vitals().slow_peers.includes(node) || was_outrun()) {
             return true;
         }
         self.overtaken.lock().get(node).and_then(Weak::upgrade).is_some_and(|signs| signs.pulse.silence() >= least)
+    }
+
+    /// Whether a silent node is listed as down by now. A look-up also gives up one that does not even answer probes.
+    pub(crate) fn is_gone(&self, node: &NodeName, patience: Patience) -> bool {
+        let is_slow = matches!(patience, Patience::LookUp) && self.ledger.vitals().slow_peers.includes(node);
+        is_slow || !self.ledger.view().nodes.is_up(node)
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.

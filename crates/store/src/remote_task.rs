@@ -17,7 +17,7 @@ const CALLS_AT_ONCE: usize = 256;
 pub const PAGES_PER_CALL: u64 = 4096;
 
 /// Work that is done away from its files fetches them from the same holders, which costs those far more than the work. So it
-/// begins only once each has failed, or has been silent for so long that the view may name the wrong ones.
+/// begins only once each has failed or is gone, or has been silent for so long that the view may name the wrong ones.
 const LAST_RESORT_SILENCE: Duration = Duration::from_secs(5);
 
 type Results<T> = Result<Vec<<T as RemoteTask>::Result>, <T as RemoteTask>::Error>;
@@ -106,12 +106,20 @@ fn on_untried<'a, T: RemoteTask>(
             Some(holder) if holder.info.name == *remote.here() => task.here(items),
             Some(holder) => async move {
                 let (attempts, call) = (attempts.and(holder), task.call(items.clone()));
+                let has_other_copy = |item| {
+                    let copies = task.file(item).into_iter().flat_map(|(file, _)| &file.copies);
+                    let mut stores = copies.filter_map(|copy| view.nodes.get(&copy.node));
+                    stores.any(|it| {
+                        it.health.up && !attempts.have_tried(it) && !remote.is_stalled(&it.info.name, Patience::LookUp)
+                    })
+                };
+                let may_be_outrun = matches!(task.patience(), Patience::LookUp) && items.iter().all(has_other_copy);
                 let next = async { on_untried(remote, view, task, items, attempts.clone()).try_concat().await };
-                remote.race(&attempts, call, task.patience(), next).await
+                remote.race(&attempts, call, task.patience(), may_be_outrun, next).await
             }
             .boxed(),
             None => async move {
-                attempts.until_silent_for(task.last_resort_silence()).await;
+                attempts.until_silent_for(task.last_resort_silence(), |it| remote.is_gone(it, task.patience())).await;
                 task.here(items).await
             }
             .boxed(),

@@ -101,12 +101,15 @@ impl Consensus {
         members
     }
 
-    /// The other members in a random order, and the leader last.
+    /// The other members in a random order, then those that are listed as down, and the leader last.
     pub(crate) fn members_to_follow(&self) -> Vec<String> {
         let leader = self.local.leader.newest().map(|lead| lead.info.callee());
         let mut members = self.local.member_addresses();
         members.shuffle(&mut rand::rng());
-        members.sort_by_key(|address| Some(address) == leader.as_ref());
+        let view = self.local.replica.view();
+        let down = view.nodes.iter().filter(|node| node.info.roles.ledger && !node.health.up);
+        let down = Vec::from_iter(down.map(|node| node.info.callee()));
+        members.sort_by_key(|address| (Some(address) == leader.as_ref(), down.contains(address)));
         members
     }
 }

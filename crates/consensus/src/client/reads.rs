@@ -11,7 +11,7 @@ use crate::messages::{Answer, Ask, Position, READ_PATIENCE, timeout_for};
 use crate::node::watch::Look;
 use crate::raft::membership::is_majority;
 use crate::rule;
-use crate::types::{AppliedState, MemberId, seats};
+use crate::types::{AppliedState, MemberId, MemberInfo, seats};
 use ledger::{Generation, Mark, NodeName, Revision};
 use std::sync::atomic::Ordering;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -23,6 +23,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(25);
 
 /// The pause doubles up to this, since hundreds of nodes may be asking members that have an election to hold.
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// After so many rounds have failed, every pause is the longest. The members are then starting, and need their cores.
+const QUICK_ROUNDS: u32 = 2;
 
 /// How long voters that are up have to vouch, before the reader looks at the record.
 const VOUCH_PATIENCE: Duration = Duration::from_millis(100);
@@ -76,6 +79,8 @@ struct LastRound {
     was_busy: bool,
     /// Too few voters vouched in time.
     has_looked: bool,
+    /// How many in a row have confirmed nothing.
+    failures: u32,
 }
 
 impl Consensus {
@@ -86,7 +91,9 @@ impl Consensus {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
             let (began, is_shared) = (Instant::now(), readers.len() > 1);
             self.is_confirming.store(true, Ordering::Relaxed);
-            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut last)).await {
+            let confirmed = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut last)).await.ok().flatten();
+            last.failures = if confirmed.is_some() { 0 } else { last.failures.saturating_add(1) };
+            if let Some(confirmed) = confirmed {
                 readers.drain(..).for_each(|reader| _ = reader.send(confirmed));
             }
             self.is_confirming.store(false, Ordering::Relaxed);
@@ -102,11 +109,12 @@ impl Consensus {
     /// The voters suffice unless the ledger is busy with an entry. So the leader, who would call them all again, is asked
     /// only if this round or the last found it so, or after a pause.
     async fn confirm(self: &Arc<Self>, turns: &mut Turns, last: &mut LastRound) -> Option<Confirmed> {
-        let LastRound { was_busy: is_busy, has_looked } = last;
+        let LastRound { was_busy: is_busy, has_looked, failures } = last;
+        let least_pause = if *failures < QUICK_ROUNDS { FIRST_PAUSE } else { LONGEST_PAUSE };
         let vouch_patience = if *has_looked { SHORT_VOUCH_PATIENCE } else { VOUCH_PATIENCE };
         let (local, began, needs_leader) = (&self.local, Instant::now(), Arc::new(Notify::new()));
         std::mem::take(is_busy).then(|| needs_leader.notify_one());
-        let (mut answers, mut positions) = (self.ask_all(turns, &needs_leader), Vec::<Position>::new());
+        let (mut answers, mut positions) = (self.ask_all(turns, &needs_leader, least_pause), Vec::<Position>::new());
         let confirmed = loop {
             // The next round may know of other members.
             match timeout_at(began + timeout_for(0), answers.recv()).await.ok()?? {
@@ -120,6 +128,8 @@ impl Consensus {
             }
             is_busy.then(|| needs_leader.notify_one());
         };
+        let quickest = positions.iter().find_map(|it| confirmed.membership.get_node(&it.id));
+        let looker = quickest.filter(|_| !local.node.roles.ledger).map(MemberInfo::callee);
         let by_voters = async {
             let is_word = |it: &Position, name: &NodeName| {
                 it.vouches && it.generation == confirmed.generation && it.name == *name
@@ -141,8 +151,8 @@ impl Consensus {
                 confirmed.membership.nodes().for_each(|(_, member)| slow_peers.doubt(&member.name));
             }
             loop {
-                match local.look(confirmed.generation).await {
-                    Ok(Look::Current) => return Some(()),
+                match local.look_through(looker.clone(), confirmed.generation).await {
+                    Ok(Look::Current(_)) => return Some(()),
                     Ok(Look::Unknown(mark)) => _ = timeout(LONGEST_PAUSE, local.replica.demand(mark.revision)).await,
                     Ok(Look::Superseded) => break,
                     Err(_) => sleep(LONGEST_PAUSE).await,
@@ -161,7 +171,12 @@ impl Consensus {
     }
 
     /// Asks the leader for a revision, and every member for its position, over and over until the answers are dropped.
-    fn ask_all(self: &Arc<Self>, turns: &mut Turns, needs_leader: &Arc<Notify>) -> mpsc::UnboundedReceiver<Answer> {
+    fn ask_all(
+        self: &Arc<Self>,
+        turns: &mut Turns,
+        needs_leader: &Arc<Notify>,
+        least_pause: Duration,
+    ) -> mpsc::UnboundedReceiver<Answer> {
         let (local, (answered, answers)) = (&self.local, mpsc::unbounded_channel());
         let voters = local.replica.view().record.voters.clone();
         let votes = |callee: &str| voters.iter().flatten().any(|name| callee.starts_with(&name.at("")));
@@ -193,7 +208,7 @@ impl Consensus {
                         Some(answer) => drop(answered.send(answer)),
                         None => sleep(FAILURE_PAUSE).await,
                     }
-                    pause = LONGEST_PAUSE.min(FIRST_PAUSE.max(2 * pause));
+                    pause = LONGEST_PAUSE.min(least_pause.max(2 * pause));
                 }
             });
         }
@@ -204,7 +219,7 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{LogId, MemberInfo, Membership, Vote};
+    use crate::types::{LogId, Membership, Vote};
 
     fn at(index: u64) -> Option<LogId> {
         Some(LogId::new(Vote::new(1, 0).leader_id, index))

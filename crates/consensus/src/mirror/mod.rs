@@ -10,7 +10,7 @@ use crate::mirror::feed::{Asks, Follow, Hurry};
 use crate::node::LocalNode;
 use crate::node::incoming::Ending;
 use crate::replica;
-use futures::StreamExt;
+use futures::{StreamExt, future::OptionFuture};
 use ledger::{State, stored::Versioned};
 use std::{convert::Infallible, error::Error, path::PathBuf, sync::Arc, time::Duration};
 use tokio::task::spawn_blocking;
@@ -41,7 +41,8 @@ const LEADERLESS_INTERVAL: Duration = Duration::from_secs(1);
 struct Mirror {
     consensus: Arc<Consensus>,
     patience: Duration,
-    /// False from a referral that brought nothing until the next message that does.
+    /// False from a referral, or from leaving a feed, until the next message that brings something. Others may have been
+    /// sent to this mirror meanwhile, and it must not be sent to them.
     takes_referrals: bool,
 }
 
@@ -55,8 +56,9 @@ enum Turn {
 pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     let local = consensus.local.clone();
     if !local.node.roles.ledger {
-        witness::start(&local, &dir).await;
-        let saved = saved::resume(&consensus, &dir).await.unwrap_or_default();
+        let (saved, ()) = tokio::join!(saved::load(&dir), witness::start(&local, &dir));
+        let resumed = OptionFuture::from(saved.map(|saved| saved::resume(&consensus, saved)));
+        let saved = resumed.await.flatten().unwrap_or_default();
         tokio::spawn(net::supervisor::vital("saving the mirror", saved::keep_saving(local.clone(), dir, saved)));
     }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
@@ -127,19 +129,24 @@ impl Mirror {
         let follow = Follow { id, seen: state.revision(), generation, asks, address: own };
         let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
-        let mut beginnings = 0;
+        let (mut beginnings, mut has_answered) = (0, false);
         while self.is_needed() {
             let next = tokio::select! {
                 biased;
                 next = timeout(self.patience, pieces.next()) => next,
                 other = self.consensus.replacement_for(address), if asks != Asks::Relay => {
                     tracing::debug!(address, other, "the ledger's feed holds up a reader, so this node turns to another");
+                    self.takes_referrals = false;
                     return Ok(Some(Turn::Member(other)));
                 }
             };
-            let silence = |_: &_| self.patience = MAX_PATIENCE.min(2 * self.patience);
+            let silence = |_: &_| {
+                self.patience = MAX_PATIENCE.min(2 * self.patience);
+                self.takes_referrals &= !has_answered;
+            };
             let Some(piece) = next.inspect_err(silence)? else { break };
             let (bytes, ending) = piece?;
+            has_answered = true;
             self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
             if let Ending::SnapshotBegins(revision) = ending {
                 beginnings += 1;
@@ -175,6 +182,10 @@ impl Mirror {
                 }
             }
             self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
+            if self.takes_referrals && follow.address.is_none() && asks != Asks::Relay {
+                // A new feed tells the member so.
+                return Ok(Some(Turn::Member(address.into())));
+            }
         }
         Ok(relay.map(Turn::Relay))
     }

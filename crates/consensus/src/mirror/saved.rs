@@ -9,9 +9,10 @@ use crate::mirror::feed::CatchUp;
 use crate::node::LocalNode;
 use crate::replica::{self, Replica};
 use crate::storage::folder::{checked, seal};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use ledger::{Revision, State, stored::Versioned};
 use std::path::{Path, PathBuf};
-use std::{fs, io, ops::Range, sync::Arc, time::Duration};
+use std::{fs, future::ready, io, ops::Range, sync::Arc, time::Duration};
 use tokio::{task::spawn_blocking, time::sleep};
 
 const FILE: &str = "mirror";
@@ -25,22 +26,30 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// How long one member may pause in sending what was missed, while all its other mirrors ask too.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Publishes the state in `dir` if it can be brought up to date, and returns the revision that it had there.
-pub async fn resume(consensus: &Consensus, dir: &Path) -> Option<Revision> {
-    let (local, path) = (&consensus.local, dir.join(FILE));
-    let saved = match spawn_blocking(move || read(&path)).await.ok()? {
-        Ok(saved) => saved,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+/// The head start that followers have over the leader, in being asked for what was missed.
+const FOLLOWERS_FIRST: Duration = Duration::from_millis(200);
+
+pub async fn load(dir: &Path) -> Option<Versioned> {
+    let path = dir.join(FILE);
+    match spawn_blocking(move || read(&path)).await.ok()? {
+        Ok(saved) => Some(saved),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         Err(error) => {
             tracing::warn!(%error, "this node's copy of the ledger cannot be read, so it fetches a new one");
-            return None;
+            None
         }
-    };
+    }
+}
+
+/// Publishes a `saved` state if it can be brought up to date, and returns the revision that it had.
+pub async fn resume(consensus: &Arc<Consensus>, saved: Versioned) -> Option<Revision> {
+    let local = &consensus.local;
     // A client's read may need a view to look past, and there is none until this returns.
     let Answer::Read(applied) = consensus.ask_leader(Ask::Read, READ_PATIENCE).await else { return None };
     let call = CatchUp { seen: saved.revision(), confirmed: applied.revision };
     let mut resumed = None;
-    for member in consensus.members_to_follow() {
+    let mut members = answering_members(consensus);
+    while let Some(member) = members.next().await {
         let missed = local.peers.transfer(&member, &call, &[], &net::Transfer::default(), CATCH_UP_TIMEOUT).await;
         let Ok(Some((requests, lineage))) = missed else { continue };
         let mut state = saved.clone();
@@ -52,6 +61,24 @@ pub async fn resume(consensus: &Consensus, dir: &Path) -> Option<Revision> {
     tracing::info!(revision = call.seen.0, is_used = resumed.is_some(), "found a copy of the ledger");
     spawn_blocking(|| drop(saved));
     resumed.map(|_| call.seen)
+}
+
+/// The members, as they answer. After a restart of all only the founder has what was missed, and it usually leads. Asking
+/// the others in turn would cost a time-out for each that is silent.
+fn answering_members(consensus: &Arc<Consensus>) -> impl Stream<Item = String> + Unpin {
+    let leader = consensus.local.leader.newest().map(|lead| lead.info.callee());
+    let probe = |member: String| {
+        let pause = if Some(&member) == leader.as_ref() { FOLLOWERS_FIRST } else { Duration::ZERO };
+        async move {
+            sleep(pause).await;
+            // One that is still being sent the generation's first state has nothing to give.
+            match consensus.ask_in_background(&member, Ask::Position).await {
+                Ok(Some(Answer::Position(it))) if it.applied.generation == it.generation => Some(member),
+                _ => None,
+            }
+        }
+    };
+    FuturesUnordered::from_iter(consensus.members_to_follow().into_iter().map(probe)).filter_map(ready)
 }
 
 /// Saves the state now and then. `saved` is the revision that `dir` has already.

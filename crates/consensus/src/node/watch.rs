@@ -76,6 +76,20 @@ pub struct Looks {
     looked: Arc<Notify>,
     /// When the last look began that it made for others, and the record's last entry then.
     shared: Arc<tokio::sync::Mutex<Option<(Moment, Mark)>>>,
+    /// When the last look began that it made for readers, and what it told them.
+    for_readers: Arc<tokio::sync::Mutex<Option<SharedLook>>>,
+}
+
+type SharedLook = (Instant, Option<Mark>);
+
+/// Asks a member for a look that begins after the call. All readers that wait meanwhile share one.
+#[derive(Serialize, Deserialize)]
+pub struct LookForReader(Generation);
+
+impl net::Call for LookForReader {
+    const NAME: &'static str = "ledger.look_for_reader";
+    /// The record's last entry. Nothing, unless the look showed that this generation wrote that.
+    type Reply = Option<Mark>;
 }
 
 /// Asks a member, usually the leader, for a look that began at most [`LOOK_INTERVAL`] before the call.
@@ -105,8 +119,8 @@ impl Looks {
 }
 
 pub enum Look {
-    /// At some moment of the look, the record had nothing that the view lacks.
-    Current,
+    /// At some moment of the look, the record had nothing that the view lacks, and nothing after this entry.
+    Current(Mark),
     /// An entry of the same generation. The view is behind, or it is of machines that were resumed from the past.
     Unknown(Mark),
     Superseded,
@@ -125,14 +139,14 @@ impl LocalNode {
     }
 
     async fn look_past_view(&self, generation: Generation) -> archive::Result<Look> {
-        let (viewed, mut number) = {
+        let (viewed, mut last) = {
             let record = &self.replica.view().record;
-            (record.generation, record.head.number + 1)
+            (record.generation, record.head)
         };
         if viewed != generation {
             return Ok(Look::Superseded);
         }
-        while let Some(entry) = self.record.get(number).await? {
+        while let Some(entry) = self.record.get(last.number + 1).await? {
             if entry.header.generation != generation {
                 self.note_successor(&entry.header, generation);
                 return Ok(Look::Superseded);
@@ -140,9 +154,9 @@ impl LocalNode {
             if !has_written(&self.replica.view(), entry.header.end) {
                 return Ok(Look::Unknown(entry.header.end));
             }
-            number += 1;
+            last = entry.header.end;
         }
-        Ok(Look::Current)
+        Ok(Look::Current(last))
     }
 
     /// Takes in an entry that `generation` did not write, and that comes after all that it did.
@@ -244,6 +258,29 @@ impl LocalNode {
         matches!(self.peers.call(member, &ShareLook(generation), patience).await, Ok(Some(_)))
     }
 
+    /// Like [`Self::look`], but `member` is asked to make it, so that hundreds of mirrors cost the archive no more than one.
+    pub async fn look_through(&self, member: Option<String>, generation: Generation) -> archive::Result<Look> {
+        if let Some(member) = member
+            && let Ok(Some(last)) = self.peers.call(&member, &LookForReader(generation), SHARING_PATIENCE).await
+            && let view = self.replica.view()
+            && view.record.generation == generation
+        {
+            return Ok(if has_written(&view, last) { Look::Current(last) } else { Look::Unknown(last) });
+        }
+        self.look(generation).await
+    }
+
+    pub async fn look_for_reader(self: Arc<Self>, LookForReader(generation): LookForReader) -> Option<Mark> {
+        let (asked, member) = (Instant::now(), self.member().filter(|member| member.generation == generation)?);
+        let latest = member.looks.lock().for_readers.clone();
+        let mut latest = latest.lock().await;
+        if latest.is_none_or(|(began, _)| began <= asked) {
+            let (began, look) = (Instant::now(), self.look(generation).await);
+            *latest = Some((began, if let Ok(Look::Current(last)) = look { Some(last) } else { None }));
+        }
+        latest.and_then(|(_, last)| last)
+    }
+
     pub async fn share_look(self: Arc<Self>, ShareLook(generation): ShareLook) -> Option<(Duration, Mark)> {
         let (asked, member) = (Moment::now(), self.member().filter(|member| member.generation == generation)?);
         let head = || Some(&self.replica.view().record).filter(|it| it.generation == generation).map(|it| it.head);
@@ -252,7 +289,7 @@ impl LocalNode {
         if shared.is_none_or(|(began, _)| asked.since(began) >= LOOK_INTERVAL) {
             let began = Moment::now();
             let (next, ()) = tokio::try_join!(self.record.0.peek(head()?.number + 1), self.check_owner()).ok()?;
-            let is_current = next.is_none() || matches!(self.look(generation).await, Ok(Look::Current));
+            let is_current = next.is_none() || matches!(self.look(generation).await, Ok(Look::Current(_)));
             *shared = Some((began, head()?)).filter(|_| is_current && self.record.problem().is_none());
         }
         shared.map(|(began, last)| (asked.since(began), last))

@@ -2,7 +2,7 @@
 
 use crate::messages::{BASE_TIMEOUT, timeout_for};
 use crate::node::{LocalMember, LocalNode, Raft};
-use crate::storage::machine::{Contents, Snapshot, check_snapshot};
+use crate::storage::machine::{Contents, Snapshot, check_snapshot, receive_snapshot};
 use crate::types::{Ballot, LogId, MemberId, MemberInfo, Types, Vote};
 use bytes::Bytes;
 use ledger::Generation;
@@ -155,8 +155,8 @@ impl Message for Install {
 
     async fn deliver(self, _: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Absent> {
         let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Absent))?;
-        let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
-        let Ok(Ok(snapshot)) = checked else { return Err(Absent) };
+        let received = spawn_blocking(move || receive_snapshot(bytes.into())).await;
+        let Ok(Ok(snapshot)) = received else { return Err(Absent) };
         raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Absent))
     }
 }
@@ -211,8 +211,7 @@ impl Link {
         let from = self.from()?;
         self.send(Probe, &[], BASE_TIMEOUT).await?;
         let file = from.snapshot.clone();
-        let read =
-            spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
+        let read = spawn_blocking(move || file.read().and_then(check_snapshot));
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
             Ok(sealed) => self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
             Err(error) => {

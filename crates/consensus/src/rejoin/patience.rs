@@ -3,7 +3,7 @@
 //! A member that is taken for absent may cost the others their generation. So it has several seconds, and longer while the
 //! other members, or this one's own timers, show that the machines are slow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, time::Duration};
 use tokio::time::Instant;
 
@@ -16,6 +16,8 @@ const FACTOR: u32 = 20;
 pub struct Patience {
     /// When each member was sent the first call that it has not answered.
     unanswered: BTreeMap<String, Instant>,
+    /// Those whose machines have accepted no connection in time, and that have not answered since.
+    unreachable: BTreeSet<String>,
     longest_delay: Duration,
 }
 
@@ -26,7 +28,13 @@ impl Patience {
 
     pub fn note_answer(&mut self, member: &str, took: Duration) {
         self.unanswered.remove(member);
+        self.unreachable.remove(member);
         self.note_delay(took);
+    }
+
+    /// A starved machine still accepts connections, so no later survey need wait for this one's to fail again.
+    pub fn note_unreachable(&mut self, member: &str) {
+        self.unreachable.insert(member.into());
     }
 
     pub fn note_delay(&mut self, delay: Duration) {
@@ -38,7 +46,8 @@ impl Patience {
     }
 
     pub fn has_run_out_for(&self, member: &str, now: Instant) -> bool {
-        self.unanswered.get(member).is_some_and(|since| now - *since >= self.limit())
+        self.unreachable.contains(member)
+            || self.unanswered.get(member).is_some_and(|since| now - *since >= self.limit())
     }
 }
 
@@ -57,6 +66,10 @@ mod tests {
         assert_eq!(run_out(&patience), [false, false, true, true]);
         patience.note_delay(Duration::from_secs(60));
         assert_eq!(run_out(&patience), [false, false, false, true]);
+        patience.note_answer("silent", Duration::ZERO);
+        assert_eq!(run_out(&patience), [false; 4]);
+        patience.note_unreachable("silent");
+        assert_eq!(run_out(&patience), [true; 4]);
         patience.note_answer("silent", Duration::ZERO);
         assert_eq!(run_out(&patience), [false; 4]);
     }

@@ -210,6 +210,10 @@ async fn inquire(local: Arc<LocalNode>, address: String, patience: Arc<Mutex<Pat
                 reply.map_err(|halt| local.alarm.raise(halt)).unwrap_or_default()
             }
             Err(CallError::Timeout { .. }) => continue,
+            Err(CallError::Unreachable { .. }) if sent.elapsed() >= net::CONNECT_TIMEOUT => {
+                patience.lock().note_unreachable(&address);
+                None
+            }
             Err(_) => None,
         };
         return drop(replied.send((address, answer)));

@@ -1,7 +1,7 @@
 //! Raft's state machine: the ledger's state, and its snapshot on disk.
 
 use crate::replica::{self, Replica};
-use crate::storage::folder::{checked, seal, unseal};
+use crate::storage::folder::{checked, seal};
 use crate::storage::read_errors::failed_read;
 use crate::types::{AppliedState, Encoded, LogId, Membership, SnapshotMeta, Types, Vote};
 use bytes::Bytes;
@@ -23,7 +23,8 @@ pub type Snapshot = SnapshotOf<Types, Contents>;
 pub enum Contents {
     /// In the file, which is read only when it can be sent. Raft asks for it again and again while a member is dead.
     Saved,
-    Received(Bytes),
+    /// With its state. Raft answers no heartbeat while it installs a snapshot, so that is decoded before.
+    Received(Bytes, Box<Versioned>),
 }
 
 /// The newest snapshot.
@@ -161,11 +162,11 @@ impl RaftStateMachine<Types> for Machine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, _: &SnapshotMeta, contents: Contents) -> io::Result<()> {
-        let Contents::Received(sealed) = contents else { unreachable!("only a leader's snapshot is installed") };
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, contents: Contents) -> io::Result<()> {
+        let Contents::Received(sealed, state) = contents else { unreachable!("only a leader's snapshot is installed") };
         let mut next = self.clone();
+        (next.applied, next.state) = (meta.clone(), *state);
         let install = move || {
-            (next.applied, next.state) = decode(&sealed)?;
             next.snapshot.save(&next.applied, &sealed)?;
             next.state.current().inspect(|state| next.replica.publish(state, &[]));
             io::Result::Ok(next)
@@ -204,6 +205,12 @@ fn decode(sealed: &[u8]) -> io::Result<(SnapshotMeta, Versioned)> {
 }
 
 /// Verifies a snapshot's bytes without decoding its state.
-pub fn check_snapshot(sealed: Bytes) -> io::Result<Snapshot> {
-    Ok(Snapshot { meta: unseal(&sealed)?, snapshot: Contents::Received(sealed) })
+pub fn check_snapshot(sealed: Bytes) -> io::Result<Bytes> {
+    checked(&sealed)?;
+    Ok(sealed)
+}
+
+pub fn receive_snapshot(sealed: Bytes) -> io::Result<Snapshot> {
+    let (meta, state) = decode(&sealed)?;
+    Ok(Snapshot { meta, snapshot: Contents::Received(sealed, state.into()) })
 }

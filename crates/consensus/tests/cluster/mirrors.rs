@@ -124,3 +124,15 @@ fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
     cluster.start(mirror);
     cluster.assert_holds(mirror, &[mark]);
 }
+
+#[test]
+fn beside_a_bare_majority_a_member_looks_at_the_record_for_a_mirror() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    cluster.await_voters(0, &[0, 1, 2]);
+    cluster.write(mirror);
+    cluster.kill(2);
+    cluster.archive_of(mirror).set(archive::Fault::Gone);
+    cluster.assert_holds(mirror, &[cluster.write(0)]);
+}

@@ -282,7 +282,11 @@ impl Source {
                     (Some(Notice { signed }), (Some(tip.mark), 0, asked + POLL_SPACING))
                 }
                 (first, second) => {
-                    self.complain(endpoint, second.or(first).and_then(Result::err).unwrap_or(SourceError::Malformed));
+                    match second.or(first).and_then(Result::err).unwrap_or(SourceError::Malformed) {
+                        // Otherwise a round would have to find that out, at the cost of a time-out.
+                        error @ SourceError::Silent => self.rest(endpoint, error),
+                        error => self.complain(endpoint, error),
+                    }
                     (None, (None, failures + 1, Instant::now() + rest_after(failures + 1).min(SHORT_REST)))
                 }
             })

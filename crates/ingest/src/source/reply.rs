@@ -122,7 +122,7 @@ fn answers(frame: &Frame, request: Request) -> bool {
     )
 }
 
-fn is_large(frame: &Frame) -> bool {
+pub(super) fn is_large(frame: &Frame) -> bool {
     match frame {
         Frame::Block(block) => weight(block) > LARGE_FRAME_BYTES,
         Frame::Fingerprints(numbers) | Frame::Density(numbers) => size_of_val(&numbers[..]) > LARGE_FRAME_BYTES,

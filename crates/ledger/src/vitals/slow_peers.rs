@@ -43,13 +43,17 @@ impl SlowPeers {
         peers
     }
 
-    /// No more than a third of all `nodes` count as slow. If more seem so, this node or every machine is the cause.
+    /// A zone and a few more may count as slow, but never most `nodes`. If those seem so, this node or every machine is the cause.
     pub fn confirm(&self, peer: &NodeName, nodes: usize) {
         let mut doubts = self.doubts.lock();
         doubts.insert(peer.clone(), Doubt::Confirmed);
         let late =
             Vec::from_iter(doubts.values_mut().filter(|doubt| matches!(doubt, Doubt::Confirmed | Doubt::OneOfMany)));
-        let verdict = if late.len() <= nodes.div_ceil(3) { Doubt::Confirmed } else { Doubt::OneOfMany };
+        let verdict = if late.len() <= nodes.div_ceil(3).max(nodes.saturating_sub(1) / 2) {
+            Doubt::Confirmed
+        } else {
+            Doubt::OneOfMany
+        };
         late.into_iter().for_each(|doubt| *doubt = verdict);
     }
 

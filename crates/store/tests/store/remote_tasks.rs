@@ -4,7 +4,9 @@ use crate::cluster::info;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use ledger::{Command, CopyName, Epoch, File, FileCopy, Ledger, LocalLedger};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::future::{pending, ready};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
 use store::{Patience, Remote, RemoteError, RemoteTask};
 
 #[derive(Serialize, Deserialize)]
@@ -26,7 +28,7 @@ impl net::Call for Scan {
 }
 
 /// Its result says who scanned the file.
-struct ScanOf(File, Option<u64>);
+struct ScanOf(File, Option<u64>, Patience);
 
 impl RemoteTask for ScanOf {
     type Item = usize;
@@ -43,7 +45,11 @@ impl RemoteTask for ScanOf {
     }
 
     fn patience(&self) -> Patience {
-        Patience::Scan
+        self.2
+    }
+
+    fn last_resort_silence(&self) -> Duration {
+        Duration::from_secs(600)
     }
 
     fn call(&self, _: Vec<usize>) -> Scan {
@@ -57,6 +63,13 @@ impl RemoteTask for ScanOf {
 
 /// An asker, a file on three other nodes, and what makes those begin to answer.
 async fn three_holders(silence: Duration) -> (Remote, File, impl FnOnce() -> Box<dyn std::any::Any>) {
+    holders_with(silence, |routes| routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) })).await
+}
+
+async fn holders_with(
+    silence: Duration,
+    add_route: impl Fn(&mut net::Routes),
+) -> (Remote, File, impl FnOnce() -> Box<dyn std::any::Any>) {
     let (ledger, credentials) = (LocalLedger::new(info("w0", String::new())), net::testing::credentials());
     ledger.apply(Command::Found(Box::default())).unwrap();
     let mut listeners = Vec::new();
@@ -82,7 +95,7 @@ async fn three_holders(silence: Duration) -> (Remote, File, impl FnOnce() -> Box
     let serve = move || {
         let serve = |listener| {
             let mut routes = net::Routes::default();
-            routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) });
+            add_route(&mut routes);
             routes.serve(listener, &credentials).unwrap()
         };
         Box::new(Vec::from_iter(listeners.into_iter().map(serve))) as _
@@ -95,7 +108,7 @@ async fn small_items_with_different_usual_holders_take_one_call() {
     let (remote, file, serve) = three_holders(Duration::from_secs(600)).await;
     let (_servers, view) = (serve(), remote.ledger.view());
     for (seed, calls) in [(None, 3), (Some(7), 1)] {
-        let scan = ScanOf(file.clone(), seed);
+        let scan = ScanOf(file.clone(), seed, Patience::Scan);
         let replies: Vec<_> = store::on_holders(&remote, &view, &scan, vec![0, 1, 2]).try_concat().await.unwrap();
         assert_eq!(replies.len(), calls);
     }
@@ -105,7 +118,7 @@ async fn small_items_with_different_usual_holders_take_one_call() {
 #[tokio::test]
 async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     let (remote, file, serve) = three_holders(Duration::from_millis(20)).await;
-    let (view, scan) = (remote.ledger.view(), ScanOf(file, None));
+    let (view, scan) = (remote.ledger.view(), ScanOf(file, None, Patience::Scan));
 
     // In steps, so that a pause of this whole process does not change the silence that the asker sees.
     let wait = async |steps| {
@@ -124,4 +137,39 @@ async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     // The second begins when every holder is known to have stalled.
     let (first, second, _servers) = tokio::join!(scan_after(0), scan_after(30), wake_late);
     assert_eq!([first, second], [["a holder"]; 2], "a scan stays with its holders while they are up");
+}
+
+#[tokio::test]
+async fn a_look_up_does_not_wait_for_a_holder_that_is_at_work_and_slow() {
+    let is_first = Arc::new(AtomicBool::new(true));
+    let add_route = |routes: &mut net::Routes| {
+        let is_first = is_first.clone();
+        routes.handle_question(move |Scan| match is_first.swap(false, Relaxed) {
+            true => pending().boxed(),
+            false => ready(Ok(vec!["another holder".to_owned()])).boxed(),
+        });
+    };
+    let (remote, file, serve) = holders_with(Duration::from_millis(200), add_route).await;
+    let (_servers, look_up) = (serve(), ScanOf(file, None, Patience::LookUp));
+    assert_eq!(before_any_time_out(&remote, &look_up).await, ["another holder"]);
+}
+
+#[tokio::test]
+async fn a_look_up_is_made_here_once_its_silent_holders_answer_no_probes() {
+    let (remote, file, _unanswered) = three_holders(Duration::from_millis(20)).await;
+    file.copies.iter().for_each(|copy| remote.ledger.vitals().slow_peers.confirm(&copy.node, 9));
+    let look_up = ScanOf(file, None, Patience::LookUp);
+    assert_eq!(before_any_time_out(&remote, &look_up).await, ["the asker"]);
+}
+
+/// It counts in steps, so that a pause of this process does not count. A look-up's call is given up after 20 s.
+async fn before_any_time_out(remote: &Remote, task: &ScanOf) -> Vec<String> {
+    let view = remote.ledger.view();
+    let mut found = store::on_holders(remote, &view, task, vec![0]).try_concat();
+    for _ in 0..750 {
+        if let Ok(found) = tokio::time::timeout(Duration::from_millis(20), &mut found).await {
+            return found.unwrap();
+        }
+    }
+    panic!("it waits for a holder");
 }
