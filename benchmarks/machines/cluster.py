@@ -18,7 +18,7 @@ from . import bucket
 from .layout import Machine
 
 # The report reads from these how long each stage of a range takes.
-LOG_FILTER = "info,ingest::backfill=debug,store::publish=debug"
+LOG_FILTER = "info,ingest::backfill=debug,store::publish=debug,holdings_index::sums=debug"
 
 
 def found(client: Machine) -> None:

@@ -30,6 +30,9 @@ const FIRST_BLOCKS: u64 = 256;
 pub struct Limits {
     /// A definition is summed in ranges of tokens that have about this much of its largest stored sum.
     pub shard_bytes: usize,
+    /// A page first asks the stored sums for so many bytes for each of its rows, if that is under half of a range of tokens. A
+    /// giant has each token in many pieces, and an item in one that brings it and one that takes it.
+    pub page_row_bytes: usize,
     /// With so many stakes, what is summed directly is summed once for all questions, and outlives them.
     pub shared_stakes: usize,
     /// How long a question waits for that, or for stored sums, before it is told that the answer is not ready.
@@ -42,6 +45,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             shard_bytes: 256 << 10,
+            page_row_bytes: 320,
             shared_stakes: SHARED_STAKES,
             patience: Duration::from_secs(5),
             seeks: Seeks::default(),
@@ -95,7 +99,7 @@ pub struct Pace {
 pub struct Gatherer {
     pub accounts: Arc<accounts::Reader>,
     pub sums: Arc<Sums>,
-    limits: Limits,
+    pub limits: Limits,
     definitions: Arc<Definitions>,
     shared: Arc<Shared>,
     waits: Waits,

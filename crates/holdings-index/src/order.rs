@@ -52,6 +52,8 @@ pub struct Focus {
     pub until: Height,
     /// Only those of these tokens, which are in rising order.
     pub only: Option<Vec<Address>>,
+    /// Only those of the tokens from the first of these through the second.
+    pub between: [Address; 2],
     pub kinds: Kinds,
     /// A direct sum of more bytes of legs may fail with [`Limit`](crate::HoldingsError::Limit), for a caller that can ask for fewer tokens.
     pub most_bytes: u64,
@@ -80,6 +82,12 @@ impl Focus {
     pub const ALL: Self = Self::until(Height::MAX);
 
     pub const fn until(until: Height) -> Self {
-        Self { until, only: None, kinds: Kinds::ALL, most_bytes: u64::MAX }
+        Self {
+            until,
+            only: None,
+            between: [Address::ZERO, Address::repeat_byte(0xff)],
+            kinds: Kinds::ALL,
+            most_bytes: u64::MAX,
+        }
     }
 }

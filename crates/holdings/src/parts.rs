@@ -32,6 +32,10 @@ static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
 /// Unless its rows tell better, a page's next range of tokens is about this many times those that it has read.
 const RANGE_GROWTH: usize = 2;
 
+/// The values of a token's first four bytes in one of the finest ranges. A giant's page reads from 1/256 to half of those at first.
+const RANGE_PREFIXES: u64 = (1 << 32) / FINEST as u64;
+const NARROW_GROWTH: u64 = 4;
+
 /// More than a row usually takes in the stored sums, so that a page's first range of tokens is mostly enough.
 const STORED_ROW_BYTES: usize = 40;
 
@@ -295,12 +299,32 @@ impl Asked {
     /// that it reaches, and no others.
     pub async fn page<T: Send + 'static>(
         &self,
-        (first, limit): (Asset, usize),
+        (mut first, limit): (Asset, usize),
         from_block: Height,
         make: impl Fn((&Tokens, &Definition), &[Excerpt], Wanted) -> Result<Page<T>, Malformed> + Copy + Send + 'static,
     ) -> Result<Page<T>, HoldingsError> {
-        let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
-        let (start, bytes) = (finest_of(&first.token), self.bytes_by_now());
+        let (mut rows, mut warnings, bytes) = (Vec::new(), Warnings::default(), self.bytes_by_now());
+        let wanted_bytes = (limit * self.service.gatherer.limits.page_row_bytes) as u128;
+        let width = bytes.and_then(|bytes| (wanted_bytes << 32).checked_div(bytes as u128)).unwrap_or(u128::MAX);
+        let mut width = width.clamp((RANGE_PREFIXES / 256).into(), RANGE_PREFIXES.into()) as u64;
+        // Even the finest range of a giant has far more than a page, so its holders send only the first of those tokens.
+        while width < RANGE_PREFIXES / 2 {
+            let (last, after) = stretch(&first.token, width);
+            let shard = self.range(finest_of(&first.token), 0);
+            let mut below = self.below(shard, from_block);
+            below.focus.between = [first.token, last];
+            let (excerpts, tokens) =
+                futures::try_join!(self.gather_through(below, Detail::Sums), self.service.tokens(&self.as_of))?;
+            let (subject, wanted) =
+                (self.definition.clone(), Wanted { first, last, limit: limit - rows.len(), only: None });
+            let make = move |it: &[Excerpt]| make((&tokens, &subject), it, wanted);
+            let part = section::combine_each(vec![excerpts], shard, make).await?.remove(0);
+            rows.extend(part.rows);
+            warnings.add(&part.warnings);
+            let (None, Some(after)) = (part.next, after) else { return Ok(Page { rows, warnings, next: part.next }) };
+            (first, width) = (after.into(), width * NARROW_GROWTH);
+        }
+        let start = finest_of(&first.token);
         let mut shard = self.range(start, bytes.map_or(0, |bytes| FINEST * limit * STORED_ROW_BYTES / bytes.max(1)));
         loop {
             let ((range, excerpts), tokens) =
@@ -402,6 +426,15 @@ impl Asked {
     }
 }
 
+/// The last token with one of so many values of the first four bytes from `first`'s on, within its finest range, and the token after it.
+fn stretch(first: &Address, prefixes: u64) -> (Address, Option<Address>) {
+    let start = u64::from(u32::from_be_bytes([first[0], first[1], first[2], first[3]]));
+    let end = (start + prefixes).min((start + 1).next_multiple_of(RANGE_PREFIXES));
+    let mut last = Address::repeat_byte(0xff);
+    last[..4].copy_from_slice(&((end - 1) as u32).to_be_bytes());
+    (last, u32::try_from(end).ok().map(|end| Address::right_padding_from(&end.to_be_bytes())))
+}
+
 /// The rows are one allocation, which could otherwise outgrow the node before any request is ended.
 async fn whole<T>(
     mut parts: Parts<Vec<T>>,
@@ -429,6 +462,20 @@ async fn whole<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stretches_of_tokens_follow_one_another_and_keep_to_their_ranges() {
+        let (mut next, mut count) = (Some(Address::repeat_byte(0x7b)), 0);
+        while let Some(first) = next {
+            let last;
+            (last, next) = stretch(&first, RANGE_PREFIXES / 3 + 1);
+            assert!(first <= last && finest_of(&first) == finest_of(&last));
+            let number = |it: Address| corvid::U256::from_be_slice(it.as_slice());
+            assert_eq!(next.map_or(corvid::U256::ONE << 160_usize, number), number(last) + corvid::U256::ONE);
+            count += 1;
+        }
+        assert_eq!(count, 1 + 3 * 33);
+    }
 
     #[tokio::test]
     async fn rows_that_would_outgrow_their_room_are_refused() {

@@ -8,17 +8,23 @@ use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::TokenRule;
 
-/// Up to `limit` rows from the asset `first` on.
+/// Up to `limit` rows from the asset `first` on, through the token `last`.
 #[derive(Clone, Copy)]
 pub struct Wanted {
     pub first: Asset,
+    pub last: Address,
     /// One token with all its items, or one item.
     pub only: Option<Asset>,
     pub limit: usize,
 }
 
 impl Wanted {
-    pub const ALL: Self = Self { first: Asset { token: Address::ZERO, token_id: None }, only: None, limit: usize::MAX };
+    pub const ALL: Self = Self {
+        first: Asset { token: Address::ZERO, token_id: None },
+        last: Address::repeat_byte(0xff),
+        only: None,
+        limit: usize::MAX,
+    };
 
     pub fn only(asset: Asset) -> Self {
         Self { only: Some(asset), ..Self::ALL }
@@ -81,14 +87,17 @@ fn page<T>(
     tokens: &Tokens,
     excerpts: &[Excerpt],
     block: Height,
-    Wanted { first, only, limit }: Wanted,
+    Wanted { first, last, only, limit }: Wanted,
     row: impl Fn(Asset, TokenRule, &[Posting]) -> Option<T>,
     key: fn(&mut T) -> (Asset, &mut Label),
 ) -> Result<Page<T>, Malformed> {
     let (mut rows, mut warnings, mut next) = (Vec::new(), Warnings::default(), None);
     let continued = first.token_id.map(|_| first.token);
     section::merge_with_items(excerpts, |token, postings, items| {
-        if next.is_some() || rank(&token) < rank(&first.token) || only.is_some_and(|only| only.token != token) {
+        if next.is_some()
+            || !(rank(&first.token)..=rank(&last)).contains(&rank(&token))
+            || only.is_some_and(|only| only.token != token)
+        {
             return;
         }
         postings.retain(|posting| posting.effective <= block);

@@ -3,15 +3,21 @@
 //! Entries stay in the order of the addresses. So nothing else depends on which contracts had an ID when a file was written.
 
 use super::read::{Entries, SectionHead};
-use super::{Malformed, SectionWriter};
+use super::{Malformed, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, PREFETCH_DISTANCE, prefetch};
 use ledger::Contracts;
 
-/// A stored section's wanted tokens, as they are in memory. `contracts` must include the dictionary that the section was written with.
-pub(crate) fn with_addresses(
+/// A stored section, as it is in memory. `contracts` must include the dictionary that the section was written with.
+pub(crate) fn with_addresses(section: &[u8], contracts: &Contracts) -> Result<Bytes, Malformed> {
+    some_with_addresses(section, contracts, &Address::repeat_byte(0xff), |_| true)
+}
+
+/// The same for the wanted tokens, of which none is above `last`.
+pub(crate) fn some_with_addresses(
     section: &[u8],
     contracts: &Contracts,
+    last: &Address,
     is_wanted: impl Fn(&Address) -> bool,
 ) -> Result<Bytes, Malformed> {
     if section.is_empty() {
@@ -23,7 +29,9 @@ pub(crate) fn with_addresses(
     while let Some(entry) = entries.take()? {
         ahead.step()?;
         let token = entry.token_in(contracts)?;
-        if is_wanted(&token) {
+        if rank(&token) > rank(last) {
+            break;
+        } else if is_wanted(&token) {
             writer.push_entry(&token, None, &entry);
         }
     }

@@ -7,7 +7,7 @@ mod read;
 mod sums;
 mod write;
 
-pub(crate) use ids::with_addresses;
+pub(crate) use ids::{some_with_addresses, with_addresses};
 pub use merge::{merge, merge_with_items};
 pub(crate) use read::{SectionHead, each_stored_posting};
 pub(crate) use sums::Adder;
@@ -142,16 +142,13 @@ mod tests {
                 with_ids.push_entry(&entry.token().unwrap(), contracts.id_of(&entry.token().unwrap()), &entry);
             }
             let stored = with_ids.finish();
-            assert!(
-                stored.len() < section.len() && with_addresses(&stored, &contracts, |_| true) == Ok(section.clone())
-            );
-            assert_eq!(with_addresses(&stored, &Contracts::default(), |_| true), Err(Malformed));
+            assert!(stored.len() < section.len() && with_addresses(&stored, &contracts) == Ok(section.clone()));
+            assert_eq!(with_addresses(&stored, &Contracts::default()), Err(Malformed));
 
             let has_table = SectionHead::read(&stored).unwrap().find(TokenRange::ALL, stored.len()).unwrap().is_some();
             assert_eq!(has_table, count == 5000);
             let whole = if has_table { stored } else { section };
-            let part =
-                |shard| entries(with_addresses(&cut(whole.clone(), shard).unwrap(), &contracts, |_| true).unwrap());
+            let part = |shard| entries(with_addresses(&cut(whole.clone(), shard).unwrap(), &contracts).unwrap());
             for shards in [1, 2, 8, 64].map(TokenRange::split) {
                 assert!(shards.iter().all(|&shard| part(shard).iter().all(|(token, ..)| shard.has(token))));
                 assert!(shards.into_iter().flat_map(part).eq(written.iter().cloned()));

@@ -1,6 +1,6 @@
 //! Compares a file of sums with the index by account.
 
-use super::legs::{Legs, Load};
+use super::legs::{Legs, Load, READS_AT_ONCE};
 use super::measure::{Measure, OfLegs};
 use super::{Sums, file};
 use crate::HoldingsError;
@@ -52,7 +52,12 @@ impl Sums {
         while !rest.is_empty() {
             let most_legs = (self.config.file_bytes / super::legs::LEG_BYTES) as u64;
             let parts: Vec<Option<_>> = Legs::new(family, rest)
-                .read((&self.accounts, view), (&wallets, 0..wallets.len(), WALLETS_PER_READ), (most_legs, u64::MAX))
+                .read(
+                    (&self.accounts, view),
+                    (&wallets, 0..wallets.len()),
+                    (WALLETS_PER_READ, READS_AT_ONCE),
+                    (most_legs, u64::MAX),
+                )
                 .try_collect()
                 .await?;
             let parts = parts.into_iter().map(|part| part.expect("there was no limit")).collect_vec();

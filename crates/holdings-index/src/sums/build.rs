@@ -4,7 +4,7 @@
 //! only then shares out the work among its cores.
 
 use super::job::{JobError, Outcome, checked_file, least_room};
-use super::legs::{Legs, Load, READS_AT_ONCE, events_in};
+use super::legs::{Legs, Load, MOST_READS_AT_ONCE, READS_AT_ONCE, events_in};
 use super::{Sums, divide, postings};
 use crate::HoldingsError;
 use crate::definition::Definition;
@@ -16,6 +16,7 @@ use ledger::{File, Grant, View};
 use std::sync::Arc;
 use store::blocking;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 /// The most rows of several members that one job takes.
 const MOST_ROWS: u64 = 1 << 23;
@@ -58,12 +59,17 @@ impl Sums {
         let members = pieces.iter().map(|(number, _)| view.sums.members[number].clone());
         let owners: Owners = definitions.iter().cloned().zip(members).collect();
         let (legs, is_indexed) = (Legs::new(family, span), view.accounts.of(family).uncovered(span).next().is_none());
+        let began = Instant::now();
         let read = if events < self.config.scanned_events && (!is_indexed || events < 8 * rows) {
             let (legs, counts) = legs.scan((&*self.files.store, view), definitions).await?;
             Read::Whole(legs, counts, None)
         } else {
             self.read_index(view, legs, &owners).boxed().await?
         };
+        if events >= self.config.scanned_events {
+            let (seconds, fits) = (began.elapsed().as_secs_f32(), matches!(read, Read::Whole(..)));
+            tracing::debug!(lease = grant.lease().epoch.0, ?family, %span, rows, fits, seconds, "a job has read its legs");
+        }
         match read {
             Read::Whole(legs, counts, _turn) => match self.set_apart(view, &pieces, counts, events).await {
                 Some(change) => Ok(Outcome::Change(change)),
@@ -116,7 +122,9 @@ impl Sums {
             // Nothing large is fetched without a turn.
             let limit = if turn.is_some() || is_surveyed { room * 3 } else { self.config.file_bytes / 2 * 3 };
             let most_bytes = if can_divide { limit as u64 } else { u64::MAX };
-            let mut parts = legs.read(index, (&wallets, done..end, step), (u64::MAX, most_bytes));
+            let at_once = if turn.is_some() { room / self.config.file_bytes } else { 0 };
+            let pace = (step, at_once.clamp(READS_AT_ONCE, MOST_READS_AT_ONCE));
+            let mut parts = legs.read(index, (&wallets, done..end), pace, (u64::MAX, most_bytes));
             while let Some(part) = parts.try_next().await? {
                 let Some(part) = part else {
                     was_refused = true;

@@ -87,13 +87,13 @@ impl Files {
         if header.shape.span() == piece.1 { Ok(Some((tree.start, header))) } else { Err(Malformed.into()) }
     }
 
-    /// What a piece has of an extent, or of `only` some of its tokens.
+    /// What a piece has of an extent, or of `only` some of its tokens, from the `first` through the `last`.
     pub async fn excerpts(
         &self,
         file: &File,
         piece: Piece,
         extent: Extent,
-        only: Option<Vec<Address>>,
+        (only, [first, last]): (Option<Vec<Address>>, [Address; 2]),
     ) -> Result<Vec<Excerpt>, HoldingsError> {
         let Some((start, header)) = self.header(file, piece).await? else { return Ok(Vec::new()) };
         let (directory, tokens) = (&self.directory(file).await?, extent.tokens);
@@ -112,9 +112,11 @@ impl Files {
         let (view, bytes) = (self.view_for(directory).await?, stored.iter().map(|it| it.0.0.len()).sum());
         let finish = move |((section, uncut), sources): ((Bytes, TokenRange), Span)| {
             let is_wanted = |token: &Address| {
-                uncut.has(token) && only.as_ref().is_none_or(|only| only.binary_search(token).is_ok())
+                section::rank(&first) <= section::rank(token)
+                    && uncut.has(token)
+                    && only.as_ref().is_none_or(|only| only.binary_search(token).is_ok())
             };
-            Ok(Excerpt { section: section::with_addresses(&section, &view.contracts, is_wanted)?, sources })
+            Ok(Excerpt { section: section::some_with_addresses(&section, &view.contracts, &last, is_wanted)?, sources })
         };
         Ok(compute(bytes, tokens, move || stored.into_iter().map(finish).try_collect::<_, _, Malformed>()).await?)
     }

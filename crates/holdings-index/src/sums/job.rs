@@ -200,7 +200,7 @@ fn joined(piece: Piece, trees: &[(Piece, Bytes)], leaf_legs: usize, contracts: &
             bytes += header.bytes_of(node, true);
             blocks.resize(bytes / sample_bytes, sources.start);
             for range in header.sections(node, true).filter(|range| !range.is_empty()) {
-                leaves.push(Excerpt { section: section::with_addresses(&tree[range], contracts, |_| true)?, sources });
+                leaves.push(Excerpt { section: section::with_addresses(&tree[range], contracts)?, sources });
             }
         }
     }

@@ -22,6 +22,9 @@ pub const LEG_BYTES: usize = 16;
 const WALLETS_PER_READ: RangeInclusive<usize> = 256..=16_384;
 pub const READS_AT_ONCE: usize = 4;
 
+/// The wallets of one read of a giant lie in a few shards. So it takes more reads to keep many stores at work.
+pub const MOST_READS_AT_ONCE: usize = 16;
+
 /// Wallets are read in the order of so many bits of their shards. So few shards serve each read, and each is a fair sample.
 const SHARD_BITS: u8 = 16;
 
@@ -97,12 +100,13 @@ impl Legs {
         Kind::counted_in(self.family)
     }
 
-    /// Reads wallets from the index: those at `places`, about `step` at a time. No wallet gives many more than `most_legs` in a run.
+    /// Reads wallets from the index: those at `places`, about `step` in each of so many reads `at_once`. No wallet gives many more than `most_legs` in a run.
     /// A read of over `most_bytes` may give `None`.
     pub fn read<'a>(
         &self,
         (accounts, view): (&'a accounts::Reader, &'a View),
-        (wallets, places, step): (&'a [Address], Range<usize>, usize),
+        (wallets, places): (&'a [Address], Range<usize>),
+        (step, at_once): (usize, usize),
         (most_legs, most_bytes): (u64, u64),
     ) -> BoxStream<'a, Result<Option<Part>, HoldingsError>> {
         let (family, want) = (self.family, Want { detail: Detail::Legs { at_least: most_legs }, ..self.want.clone() });
@@ -125,7 +129,7 @@ impl Legs {
             };
             part.boxed()
         };
-        stream::iter(places.step_by(step)).map(read).buffered(READS_AT_ONCE).boxed()
+        stream::iter(places.step_by(step)).map(read).buffered(at_once).boxed()
     }
 
     /// About how many bytes each wallet has. Only busy ones are measured, since a sample tells the others' sum well enough.
@@ -133,7 +137,7 @@ impl Legs {
         let sizes = |some, only_large| accounts.sizes(view, self.family, some, &self.want, only_large).boxed();
         let large = stream::iter(wallets.chunks(WALLETS_PER_SURVEY).map(|some| sizes(some, true)).collect_vec());
         let sample = sizes(&wallets[..wallets.len().min(SAMPLED_QUIET)], false);
-        let (large, sample) = futures::join!(large.buffered(READS_AT_ONCE).concat().boxed(), sample);
+        let (large, sample) = futures::join!(large.buffered(MOST_READS_AT_ONCE).concat().boxed(), sample);
         let quiet = sample.iter().zip(&large).map(|(all, large)| all.saturating_sub(*large)).sum::<u64>();
         let others = large[sample.len()..].iter().map(|large| large + quiet / sample.len() as u64);
         sample.iter().copied().chain(others).map(|bytes| bytes as usize).collect()

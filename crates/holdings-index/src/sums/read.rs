@@ -52,6 +52,7 @@ pub struct Read {
     items: Vec<Item>,
     extent: Extent,
     only: Option<Vec<Address>>,
+    between: [Address; 2],
 }
 
 impl net::Call for Read {
@@ -62,7 +63,7 @@ impl net::Call for Read {
 struct Reading<'a> {
     sums: &'a Sums,
     extent: Extent,
-    only: &'a Option<Vec<Address>>,
+    focus: &'a Focus,
 }
 
 impl RemoteTask for Reading<'_> {
@@ -82,7 +83,7 @@ impl RemoteTask for Reading<'_> {
     }
 
     fn call(&self, items: Vec<Item>) -> Read {
-        Read { items, extent: self.extent, only: self.only.clone() }
+        Read { items, extent: self.extent, only: self.focus.only.clone(), between: self.focus.between }
     }
 
     fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Result<Sections, HoldingsError>> {
@@ -144,7 +145,7 @@ impl Sums {
         wanted.sort_by_key(|(file, _)| file.id);
         let items =
             wanted.chunk_by(|a, b| a.0.id == b.0.id).map(|it| (it[0].0.clone(), it.iter().map(|it| it.1).collect()));
-        let reading = Reading { sums: self, extent, only: &focus.only };
+        let reading = Reading { sums: self, extent, focus };
         match store::on_holders(&self.remote, view, &reading, items.collect()).try_concat().boxed().await {
             Ok(sections) => sections
                 .into_iter()
@@ -200,9 +201,9 @@ impl Sums {
     }
 
     /// From any copy.
-    async fn read_here(&self, Read { items, extent, only }: &Read) -> Result<Sections, HoldingsError> {
+    async fn read_here(&self, Read { items, extent, only, between }: &Read) -> Result<Sections, HoldingsError> {
         let read = async |file: &File, &(nth, piece): &(usize, Piece)| {
-            let excerpts = self.files.excerpts(file, piece, *extent, only.clone()).await?.into_iter();
+            let excerpts = self.files.excerpts(file, piece, *extent, (only.clone(), *between)).await?.into_iter();
             Ok(excerpts.filter(|it| !it.section.is_empty()).map(|it| (nth, it.sources, it.section)).collect_vec())
         };
         let reads = items.iter().flat_map(|(file, pieces)| pieces.iter().map(move |piece| (file, piece)));

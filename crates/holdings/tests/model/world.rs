@@ -94,7 +94,7 @@ impl Layout {
         // These chains are tiny, and should still have large funds. Nodes need not agree on which those are.
         let limits = match node {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
-            "a" => Limits { shared_stakes: 8, shard_bytes: 512, ..Limits::default() },
+            "a" => Limits { shared_stakes: 8, shard_bytes: 512, page_row_bytes: 0, ..Limits::default() },
             _ => {
                 let room = Room {
                     window_bytes: 64 << 10,

@@ -123,7 +123,7 @@ pub async fn reply(
         start.extend(joiner.end(&stamp));
         return Ok(([(CONTENT_TYPE, JSON)], start).into_response());
     };
-    let ahead = memory.try_hold(second.0.len() * MOST_PARTS_AHEAD)?;
+    let ahead = memory.try_hold(memory.capped(second.0.len() * MOST_PARTS_AHEAD))?;
     let parts = stream::iter([Ok(second)]).chain(parts).inspect(move |_| _ = (&ahead, &place));
     let rest = stream::try_unfold(Some((parts, joiner)), move |state| async move {
         let Some((mut parts, mut joiner)) = state else { return Ok::<_, ApiError>(None) };
