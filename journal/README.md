@@ -88,6 +88,7 @@ found it, its cause, the fix and the wrong guesses.
 
 - [locator](locator.md): finding the pages of any wallet or transaction, and merging an index that no node sees whole
 - [index-by-account](index-by-account.md): the whole design of the index by account, and its first figures. It replaces most of the holdings index below
+- [upgrade-to-0.7.0](upgrade-to-0.7.0.md): the time and the disk that the index takes in an upgrade, and what this release's stored data has
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [account-backfill](account-backfill.md): what that index costs a backfill, first runs that stay with their writers, and the zero address
