@@ -13,8 +13,10 @@ const FIRST_SPACING: Duration = Duration::from_millis(1);
 const MOST_SPACING: Duration = Duration::from_secs(1);
 /// Refused requests in a row from which on each one counts as a refusal for the rate. One alone may be chance.
 const REFUSALS_IN_A_ROW: u32 = 2;
-/// What an answered request leaves of the spacing.
+/// The most that an answered request leaves of the spacing.
 const EASING: f64 = 0.9;
+/// While calls are answered, the spacing halves at least this often. Slowed calls are too few to ease it soon by their number.
+const HALF_LIFE: Duration = Duration::from_millis(500);
 /// The least that a refusal for the rate holds up all calls.
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 
@@ -27,6 +29,7 @@ pub struct Throttle {
     calls_since: Instant,
     spacing: Duration,
     slowed: Instant,
+    eased: Instant,
     next_start: Instant,
     silence: Duration,
     refusals_in_a_row: u32,
@@ -41,6 +44,7 @@ impl Throttle {
             calls_since: now,
             spacing,
             slowed: now,
+            eased: now,
             next_start: now,
             silence: SILENCE,
             refusals_in_a_row: 0,
@@ -76,7 +80,8 @@ impl Throttle {
 
     pub fn note_answer(&mut self, sent: Instant) {
         (self.refusals_in_a_row, self.has_answered) = (0, true);
-        self.spacing = self.spacing.mul_f64(EASING);
+        let half_lives = self.eased.max(self.slowed).elapsed().div_duration_f64(HALF_LIFE);
+        (self.spacing, self.eased) = (self.spacing.mul_f64(EASING.min(0.5f64.powf(half_lives))), Instant::now());
         self.silence = self.silence.mul_f64(EASING).max(2 * sent.elapsed()).clamp(SILENCE, MOST_SILENCE);
     }
 
@@ -115,5 +120,34 @@ impl Throttle {
 
     pub fn pause(&mut self, asked: Duration) {
         self.next_start = self.next_start.max(Instant::now() + asked.max(LEAST_PAUSE));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::sleep_until;
+
+    /// Waits for the next call's turn, and gives its time.
+    async fn send(throttle: &mut Throttle) -> Instant {
+        let (_, start) = throttle.reserve(1, Duration::from_secs(60)).unwrap();
+        sleep_until(start).await;
+        start
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_stay_slow_while_they_are_refused_and_are_fast_again_soon_after() {
+        let mut throttle = Throttle::new();
+        for _ in 0..30 {
+            let sent = send(&mut throttle).await;
+            throttle.note_too_fast(sent);
+        }
+        assert_eq!(throttle.spacing, MOST_SPACING);
+        let began = Instant::now();
+        for _ in 0..100 {
+            let sent = send(&mut throttle).await;
+            throttle.note_answer(sent);
+        }
+        assert!((2..5).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 }
