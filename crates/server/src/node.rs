@@ -232,7 +232,8 @@ fn start(
 
     let sums = holdings::SumsConfig { builds: roles.worker, ..Default::default() };
     let holdings_config = holdings::Config { sums, whole_bytes: engine_config.memory_bytes, ..Default::default() };
-    let reading = accounts::ReadConfig::default();
+    let mut reading = accounts::ReadConfig::default();
+    reading.least_table_cost = config.least_table_cost.unwrap_or(reading.least_table_cost);
     let accounts =
         accounts::Reader::start(reading, ledger.clone(), store.clone(), locator.clone(), peers.clone(), routes);
     let holdings = Holdings::start(

@@ -44,6 +44,8 @@ pub struct Config {
     pub workers: Option<usize>,
     /// The most blocks in a segment. Only tests of scale lower it, to make a large catalogue of thin blocks.
     pub segment_blocks: Option<u64>,
+    /// In place of `accounts::ReadConfig`'s. Only tests set it, so that a short chain gets a table of emitters.
+    pub least_table_cost: Option<u64>,
     /// With a bucket, the room in MiB that its store's copies are fitted into. By default, all that the disk has.
     pub cache_mib: Option<u64>,
     pub data: PathBuf,
@@ -242,6 +244,7 @@ impl NodeSpec {
             roles: self.roles.unwrap_or_else(|| usual.collect()),
             workers: self.workers,
             segment_blocks: None,
+            least_table_cost: None,
             cache_mib: None,
             sources: sources.to_vec(),
             signers: Vec::new(),

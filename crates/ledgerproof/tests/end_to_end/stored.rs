@@ -7,7 +7,9 @@
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a rollup has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
+mod indexed;
 mod making;
+mod registers;
 mod whole;
 
 use crate::archives::setting_up::remove_archive;
@@ -18,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harness::chain::Site;
 use harness::cluster::{Manifest, ManifestNode};
 use harness::process::run;
-use harness::wait::until;
+use harness::wait::{require, until};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::fs;
@@ -82,6 +84,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         until("a conversion", has_begun).await?;
         running.iter().for_each(|node| node.kill());
         drop(running);
+        kill_while_indexing(site, &manifest).await?;
         let _running = start_nodes(site, &manifest, 0)?;
 
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
@@ -264,14 +267,12 @@ fn verify(site: &Site, file: &Path, keys: &Value, nth: usize) -> Result<()> {
 /// A certificate keeps its format, unless it has gained a member that needs a later one. It is then given the earlier, to be compared.
 fn assert_format(now: &mut Value, then: &Value) {
     let has = |member: &str| !now["report"][member].is_null();
-    let expected = if has("negative_balances") || now["report"]["comparison_version"] == 3 {
-        "ledgerproof-evidence-v4".into()
-    } else if has("omits_ether_logs") {
-        "ledgerproof-evidence-v3".into()
+    let needed = if has("negative_balances") || now["report"]["comparison_version"] == 3 {
+        Some("ledgerproof-evidence-v4")
     } else {
-        then["format"].clone()
+        has("omits_ether_logs").then_some("ledgerproof-evidence-v3")
     };
-    assert_eq!(now["format"], expected);
+    assert_eq!(now["format"].as_str(), needed.max(then["format"].as_str()));
     now["format"] = then["format"].clone();
 }
 
@@ -319,17 +320,37 @@ fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
         b'3' => (b"\x03LPSG".to_vec(), 0),
         _ => ([&b"ledgerproof.format\x18\x01"[..], &[version]].concat(), 8 << 10),
     };
-    let (mut paths, mut count): (Vec<PathBuf>, _) = (manifest.nodes.iter().map(|node| node.dir.clone()).collect(), 0);
-    while let Some(path) = paths.pop() {
-        if path.is_dir() {
-            paths.extend(fs::read_dir(path)?.flatten().map(|entry| entry.path()));
-        } else {
-            // A file may be deleted meanwhile.
-            let bytes = fs::read(path).unwrap_or_default();
-            count += usize::from(bytes.len() > least_bytes && bytes.windows(mark.len()).any(|it| it == mark));
-        }
+    Ok(files_with(manifest, &mark).filter(|bytes| bytes.len() > least_bytes).count())
+}
+
+/// The nodes' files that have `mark`.
+fn files_with<'a>(manifest: &'a Manifest, mark: &'a [u8]) -> impl Iterator<Item = Vec<u8>> + 'a {
+    // A file may be deleted meanwhile.
+    let files = manifest.nodes.iter().flat_map(|node| files_under(&node.dir)).filter_map(|path| fs::read(path).ok());
+    files.filter(move |bytes| memchr::memmem::find(bytes, mark).is_some())
+}
+
+/// A file counts as one.
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => Vec::from_iter(path.is_file().then(|| path.into())),
     }
-    Ok(count)
+}
+
+/// Starts the nodes, and kills them all as soon as a store has a file of the index by account.
+async fn kill_while_indexing(site: &Site, manifest: &Manifest) -> Result<()> {
+    let running = start_nodes(site, manifest, 0)?;
+    until("a run of legs", async || require(files_with(manifest, b"LPLEGS").next().is_some(), "none is written"))
+        .await?;
+    running.iter().for_each(|node| node.kill());
+    Ok(())
+}
+
+/// The ledger's state, as the archive has it.
+async fn recorded(site: &Site) -> Result<ledger::State> {
+    let archive = setup::Config::load(&site.dir.join("cluster/n1.toml"))?.open_archive()?;
+    Ok(consensus::Record::read(&archive).await?.context("a record")?.state)
 }
 
 /// An answer may have gained fields since `then`. It must have every earlier one unchanged, and no more rows.

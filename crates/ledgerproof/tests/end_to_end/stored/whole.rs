@@ -1,6 +1,7 @@
 //! From 0.5.0 on, a stored cluster is whole: it has its configuration, keys and archive beside its data folders.
 
-use super::{WHOLE_LOG, archives, is_of, is_whole, layout, lock_addresses, without_new_fields};
+use super::{WHOLE_LOG, archives, files_under, is_of, is_whole, kill_while_indexing, layout, lock_addresses};
+use super::{recorded, until_indexed, without_new_fields};
 use crate::operations::{assert_refused, cli, start_nodes, text, verdict};
 use crate::query_log_faults::assert_has_all;
 use crate::world::{NoSource, Turn};
@@ -11,7 +12,8 @@ use harness::process::run;
 use harness::wait::{require, until};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{fs, path::Path, process::Command};
+use std::path::{Path, PathBuf};
+use std::{fs, process::Command};
 
 /// `answers.json`: what the release said.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,12 +48,13 @@ fn unpack(site: &Site, archive: &Path) -> Result<Stored> {
     Ok(Stored { has_former_rules: is_of(archive, "0.5."), ..stored })
 }
 
-/// A file counts as one.
-pub fn files_under(path: &Path) -> usize {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| files_under(&entry.path())).sum(),
-        Err(_) => path.is_file().into(),
-    }
+/// A new disk has this file until it has its copies of the query log.
+pub fn refill_mark(node: &ManifestNode) -> PathBuf {
+    node.dir.join("query-log.refill")
+}
+
+fn has_index_by_account(archive: &Path) -> bool {
+    !is_of(archive, "0.5.") && !is_of(archive, "0.6.")
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,7 +63,12 @@ async fn every_released_cluster_starts_on_its_archive_and_gives_the_same_answers
     for archive in archives()?.iter().filter(|it| is_whole(it)) {
         let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
         let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        let stored = recorded(site).await?;
         assert_starts_whole(site, &stored_cluster(site, &then, &no_source)?, &then).await?;
+        // Whatever `check` finds wrong in the runs, the table or the sums is built again, in a new generation.
+        if has_index_by_account(archive) {
+            assert_eq!(recorded(site).await?.index_generation, stored.index_generation, "the index was discarded");
+        }
     }
     Ok(())
 }
@@ -72,11 +80,15 @@ async fn every_earlier_cluster_loses_nothing_if_it_is_killed_at_each_step_of_its
         let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
         let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
         let manifest = stored_cluster(site, &then, &no_source)?;
-        let count = |path: &str| files_under(&site.dir.join("cluster/archive").join(path));
+        let count = |path: &str| files_under(&site.dir.join("cluster/archive").join(path)).len();
         for (path, stored) in ["record", "query-log/history", "query-log/rounds"].map(|path| (path, count(path))) {
             let running = start_nodes(site, &manifest, 0)?;
             until(path, async || require(count(path) > stored, "nothing is written")).await?;
             running.iter().for_each(|node| node.kill());
+            drop(running);
+            if path == "record" {
+                kill_while_indexing(site, &manifest).await?;
+            }
         }
         assert_starts_whole(site, &manifest, &then).await?;
     }
@@ -188,13 +200,31 @@ async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) ->
         let are_known = harness::client::losses_beyond_restarts(&log).iter().all(|loss| then.losses.contains(*loss));
         require(has_last && are_known, log["losses"].to_string())
     };
-    until("the whole query log", has_lost_nothing).await
+    until("the whole query log", has_lost_nothing).await?;
+    let is_refilled = async || require(!manifest.nodes.iter().any(|it| refill_mark(it).exists()), "a store waits");
+    until("the query log's copies", is_refilled).await
 }
 
-async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
+/// Packages of one cluster have the same breaks and attachments, whenever they are made.
+fn assert_same_breaks(stored: &Path, again: &Path) -> Result<()> {
+    for file in files_under(stored) {
+        let name = file.strip_prefix(stored)?;
+        if ["breaks", "advice"].iter().any(|part| name.to_string_lossy().contains(part)) {
+            assert_eq!(fs::read_to_string(again.join(name))?, fs::read_to_string(&file)?, "{}", file.display());
+        }
+    }
+    Ok(())
+}
+
+async fn assert_same_answers(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
     for (question, answer) in &then.answers {
         assert_eq!(&without_new_fields(ask(site, manifest, question).await?, answer), answer, "{question:?}");
     }
+    Ok(())
+}
+
+async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
+    assert_same_answers(site, manifest, then).await?;
     let revoked = Manifest { token: then.revoked_token.clone(), ..manifest.clone() };
     assert_refused(verdict(&revoked, &["whoami"]).await, "[unauthorized]");
 
@@ -206,6 +236,10 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
         let more = Vec::from_iter(consent.into_iter().chain([format!("--out=DIR/again/{name}")]));
         ask(site, manifest, &[command.clone(), more].concat()).await?;
         let [stored, again] = ["evidence", "again"].map(|folder| site.dir.join(folder).join(name));
+        if name.ends_with(".txt") {
+            assert_eq!(fs::read_to_string(again)?, fs::read_to_string(stored)?);
+            continue;
+        }
         for path in [&stored, &again] {
             super::verify(site, path, &keys, 1)?;
         }
@@ -218,11 +252,15 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
             under_second_rules(&mut again, &mut stored);
             let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };
             assert_eq!(compared(again), compared(stored), "{name}");
+        } else {
+            assert_same_breaks(&stored, &again)?;
         }
     }
 
     let has_all = || async { assert_has_all(&cli(manifest, WHOLE_LOG).await?, &site.dir.join("answers.json")) };
     until("the stored entries of the query log", has_all).await?;
+    until_indexed(manifest, &manifest.token).await?;
     until("a clean check", || cli(manifest, &["check"])).await?;
+    assert_same_answers(site, manifest, then).await.context("from the checked index")?;
     verdict(manifest, &["users", "set", "analyst", "--all-funds"]).await.context("the record should go on").map(drop)
 }
