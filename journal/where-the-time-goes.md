@@ -169,7 +169,7 @@ No larger run can tell more until the first three are fixed.
 
 ## The third run: its questions
 
-The first three of those were worked on with scaled-down runs on one machine. That cannot show whether they are gone among a hundred stores, with wallets a hundred times as busy. So the same machines and chain are asked:
+The first three of those were worked on with scaled-down runs on one machine. That cannot show whether they are gone among a hundred stores, with wallets a hundred times as busy. So the same chain is run on the same machines, with 18 more for the bucket, whose slowest had set the pace:
 
 1. *Does the main job now end, with every fund right, and how many events a second does a core then make?*
 2. *What do the steps that never ran cost?* Those are first pages, the busiest wallets, imports, a fund of a million wallets, and answers after a restore.
