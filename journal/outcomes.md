@@ -72,6 +72,11 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Running balances were wrong if the stored sums lacked earlier blocks. No release had it | Fixed | [running-balances-over-a-hole-in-the-sums](bugs/running-balances-over-a-hole-in-the-sums.md) | `running_balances_have_what_a_wallet_brings_from_blocks_that_the_stored_sums_lack` |
 | Nothing ties one year to the next | Fixed | [nothing-tied-one-year-to-the-next](bugs/nothing-tied-one-year-to-the-next.md) | `a_package_and_verify_show_each_opening_that_is_not_the_last_closing` |
 | Other runs changed a package's breaks. No release had it | Fixed | [register-of-breaks](register-of-breaks.md#whose-standing-it-is) | `nothing_that_is_done_elsewhere_changes_a_package` |
+| Books that said less cleared a break. No release had it | Fixed | [vaguer-books-clear-a-break](bugs/vaguer-books-clear-a-break.md) | `books_that_leave_out_a_wallet_or_a_hash_clear_no_break_that_it_showed` |
+| A row that was moved to another date kept its approval. No release had it | Fixed | [redated-row-keeps-its-approval](bugs/redated-row-keeps-its-approval.md) | `a_row_in_the_wrong_period_loses_its_sign_off_if_its_date_changes` |
+| A package did not warn of lost entries, or of what was set aside. No release had it | Fixed | [package-is-silent-on-what-it-lacks](bugs/package-is-silent-on-what-it-lacks.md) | `a_backup_alone_has_every_entry_and_file` |
+| A row of zeros hid an own table's total | Fixed | [row-of-zeros-hides-a-total](bugs/row-of-zeros-hides-a-total.md) | `a_row_of_zeros_hides_no_total` |
+| A long CSV file lacked a warning, and a link made an answer final. No release had either | Fixed | [marks-lost-in-a-file-and-a-link](bugs/marks-lost-in-a-file-and-a-link.md) | `a_negative_balance_is_marked_and_warned_of_in_every_answer` |
 | Reordered books add breaks | Fixed for up to 8 unmatched rows of one date and sign | [register-of-breaks](register-of-breaks.md#split-rows) | `the_order_of_the_rows_changes_no_break` |
 | A negative balance is certified with no warning | Fixed | [negative-balance-is-not-marked](bugs/negative-balance-is-not-marked.md) | `a_negative_balance_is_marked_and_warned_of_in_every_answer` |
 | The console omits a warning that its certificate has | Fixed | [console-omits-a-warning](bugs/console-omits-a-warning.md) | `certificates_and_packages_have_the_warnings_of_their_answers` |

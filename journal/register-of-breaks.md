@@ -133,7 +133,6 @@ The seven finds held. But the model had treated *what* was compared and forgotte
 | `verify` was silent on open breaks and lost entries. The page hid that a fund's transactions were never compared, and that an included certificate had other books | | Warnings, and a list for each kind |
 
 Leaving a break open until a run of its own method clears it was weighed too. But one run that forgot `--places` would then need thousands of explanations.
-Still open: after a restore of an older backup, a package does not warn that later entries are gone.
 
 ## The third independent test
 
@@ -144,4 +143,6 @@ It found the second test's finds fixed, and two more ways to a package that call
 | Save books, then reorder them and save with another `--date-order`, or with `--ignore-columns tx_hash` | A run kept a list of the options that can hide a break, and it lacked these | It keeps every parameter of the file and of the matching, but for a few that are named |
 | Clear a break, then save the first books in another register, under a threshold | Only a break that still stood was superseded | A cleared one is too |
 
-Each of three tests has found wrong packages, so a fourth may. It also saw that "Saved … for the package of" can name the other of two periods that have the same blocks and versions. That is not fixed.
+It also saw that "Saved … for the package of" could name the other of two periods that have the same blocks and versions. Such a run is in both packages, so both are now named.
+
+[A fourth test](independent-check-of-0.7.0-audit.md) found wrong packages too.

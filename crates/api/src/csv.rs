@@ -35,6 +35,11 @@ impl Csv {
         self.write(cells, self.has_bound.then_some(""));
     }
 
+    /// The same with a remark in the bound's column, for what was not known when the heading was written.
+    pub fn row_with(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>, remark: &str) {
+        self.write(cells, Some(&csv_cell(remark, ',', |_| false)));
+    }
+
     /// The same where `write` adds the cells, of which there are several.
     #[inline]
     pub fn row_by(&mut self, write: impl FnOnce(&mut Cells<'_>)) {

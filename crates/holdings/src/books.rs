@@ -127,7 +127,12 @@ impl FundBooks {
 
     /// Whether the asset is compared with the fund's balance, and not with each wallet's.
     pub(crate) fn is_summed(&self, asset: Asset) -> bool {
-        !self.is_by_wallet() || self.entries_of(asset).next().is_some_and(|it| it.wallet.is_none())
+        !self.is_by_wallet() || self.has_without_wallet(asset)
+    }
+
+    /// Whether a row of the asset names no wallet.
+    pub fn has_without_wallet(&self, asset: Asset) -> bool {
+        self.entries_of(asset).next().is_some_and(|it| it.wallet.is_none())
     }
 
     /// The entries that [`Self::owned`] leaves out, each with its wallet.

@@ -81,6 +81,9 @@ impl State {
         self.accepted_losses.last_epoch = self.leases.last_epoch;
 
         let now = Timestamp::from_millisecond(millisecond as i64).unwrap_or(Timestamp::MAX);
+        if self.rules.has_workpapers() {
+            self.workpapers.accept_loss(now);
+        }
         let last = Outage { since: collected_until(&self.query_log.spools), until: None };
         for Outage { since, until } in std::mem::take(&mut self.accepted_losses.outages).into_iter().chain([last]) {
             // Two nodes' clocks may disagree.

@@ -7,6 +7,7 @@ use crate::command::require;
 use crate::{FileId, Refusal, Revision, State, Subject, User};
 use corvid::{B256, Height};
 use imbl::OrdMap;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// The end of some first entries.
@@ -113,6 +114,16 @@ pub struct Head {
     pub parts: OrdMap<u64, Part>,
     /// One with no ID is still [an object](Paper::object) of the archive.
     pub papers: OrdMap<Paper, Option<FileId>>,
+    /// The last time that an operator accepted the loss of whatever had come after the end.
+    #[serde(default)]
+    pub went_back: Option<WentBack>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WentBack {
+    /// The entries that were left.
+    pub entries: u64,
+    pub time: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,6 +164,13 @@ impl Change {
 impl Head {
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         self.papers.values().flatten().copied()
+    }
+
+    /// Goes on from here, though there may have been more entries. Breaks' numbers skip ahead as versions do.
+    pub fn accept_loss(&mut self, time: Timestamp) {
+        let now = usize::try_from(time.as_millisecond()).unwrap_or(0);
+        self.last_break = if self.last_break < now { now } else { self.last_break + now };
+        self.went_back = Some(WentBack { entries: self.end.entries, time });
     }
 
     /// As a cluster has it that is founded from a backup.

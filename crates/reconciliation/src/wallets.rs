@@ -23,7 +23,11 @@ impl NamedWallets {
     }
 
     pub fn is_by_wallet(&self, fund: &str) -> bool {
-        !self.summed && self.funds.binary_search_by(|it| it.as_str().cmp(fund)).is_ok()
+        !self.summed && self.has(fund)
+    }
+
+    pub fn has(&self, fund: &str) -> bool {
+        self.funds.binary_search_by(|it| it.as_str().cmp(fund)).is_ok()
     }
 
     /// Which was done.

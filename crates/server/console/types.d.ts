@@ -11,6 +11,7 @@ type Question = {
   fund?: string;
   wallet?: string;
   at?: string;
+  so_far?: boolean;
   after?: string;
   period?: string;
   every?: string;
@@ -225,7 +226,7 @@ interface SavedRun {
   register: string;
   compared: "balances" | "transactions";
   block: number;
-  period: string | null;
+  periods: string[];
   saved_by: string;
   saved_at: string;
 }

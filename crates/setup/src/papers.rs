@@ -38,7 +38,8 @@ impl Backup {
 
     /// Leaves its papers in a new archive, from which the cluster takes them into its stores.
     pub(crate) async fn unpack_papers(&mut self, archive: &Archive) -> Result<()> {
-        let (Some(head), Some(path)) = (&mut self.genesis.workpapers, &self.file) else { return Ok(()) };
+        let head = self.genesis.workpapers.as_mut().filter(|head| !head.parts.is_empty());
+        let (Some(head), Some(path)) = (head, &self.file) else { return Ok(()) };
         head.papers.clear();
         for line in BufReader::new(File::open(path)?).split(b'\n').skip(1) {
             if let Some(pair) = line?.strip_suffix(b",") {

@@ -99,6 +99,7 @@ impl Restore {
         ensure!(!self.take_over, NAMES_NO_ARCHIVE);
         ensure!(self.accept_loss || self.rehearse, NEEDS_CONSENT);
         backup.genesis.awaits_settled_tip = true;
+        backup.genesis.workpapers.get_or_insert_default().accept_loss(Timestamp::now());
         let cluster =
             found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup).await?, ADMIN).await?;
         eprintln!(
@@ -118,7 +119,7 @@ impl Restore {
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
         Copies::of(&old.archive, &old.keys.archive, None, self.accept_older_copy).compare().await?;
         self.check_record(old, &record).await?;
-        skip_versions(&mut record)?;
+        self.skip_numbers(&mut record)?;
         let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
             &self.layout,
@@ -167,7 +168,7 @@ impl Restore {
         }
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
         let copies = others.unused(None).await?;
-        skip_versions(&mut record)?;
+        self.skip_numbers(&mut record)?;
         let mut backup = old.backup_of(&record).await?;
         // What is lost may have shown a higher W.
         backup.genesis.awaits_settled_tip |= self.accept_older_copy;
@@ -237,6 +238,16 @@ impl Restore {
         Ok(backup)
     }
 
+    /// A later copy of the archive may have given out more versions, and nothing can show that there was none.
+    fn skip_numbers(&self, Record { state, .. }: &mut Record) -> Result<()> {
+        let now = Timestamp::now();
+        state.skip_versions(now.as_millisecond().try_into()?);
+        if self.accept_older_copy {
+            state.workpapers.accept_loss(now);
+        }
+        Ok(())
+    }
+
     /// What the options say counts before what the backup says.
     fn predecessor(&self, backup: Option<Backup>) -> Result<Predecessor> {
         let named = backup.as_ref().and_then(|backup| backup.archive.as_ref());
@@ -249,10 +260,4 @@ impl Restore {
         let archive = Archive::open(&location, key.clone())?;
         Ok(Predecessor { location, archive, keys: Keys { wrapping, archive: key }, backup })
     }
-}
-
-/// A later copy of the archive may have given out more, and nothing can show that there was none.
-fn skip_versions(record: &mut Record) -> Result<()> {
-    record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
-    Ok(())
 }

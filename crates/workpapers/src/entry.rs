@@ -2,7 +2,7 @@
 
 use crate::{Result, State, require};
 use api::MAX_ATTACHED_BYTES;
-use corvid::{Address, B256, Height, Millis, TokenId};
+use corvid::{Address, Asset, B256, Height, Millis, TokenId};
 use jiff::Timestamp;
 use ledger::PeriodName;
 use ledger::workpapers::Topics;
@@ -140,7 +140,7 @@ pub struct Terms {
     pub by_wallet: BTreeSet<String>,
     /// How many differences of each fund the policy has set aside.
     pub set_aside: BTreeMap<String, u64>,
-    /// The register's earlier breaks that are among those.
+    /// The register's earlier breaks that may be among those, or that these books say too little to show.
     pub breaks_set_aside: BTreeSet<BreakId>,
     /// Whether the small differences together reach the threshold. They are then saved as breaks.
     pub is_material_in_aggregate: bool,
@@ -199,6 +199,9 @@ pub struct Finding {
     pub booked_ms: Option<Millis>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx_hash: Option<Box<B256>>,
+    /// Whether that hash is in the books, and not only the movement's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hash_is_booked: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block: Option<Height>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -206,6 +209,22 @@ pub struct Finding {
     /// The transactions that it may be about, if that cannot be told.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub candidates: Vec<B256>,
+}
+
+impl Finding {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id.as_deref().copied() }
+    }
+
+    /// Whether what was said of it also holds for a later finding of the same subject.
+    pub(crate) fn is_as(&self, later: &Self) -> bool {
+        // The row's date is what is wrong with such a break. It is unknown if another row could stand in its place.
+        let is_redated = &*self.kind == "wrong_period"
+            && self.date.is_some()
+            && later.date.is_some()
+            && self.booked_ms != later.booked_ms;
+        self.difference == later.difference && !is_redated
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -57,8 +57,8 @@ pub struct RunRow {
     pub until_block: Option<Height>,
     #[serde(rename = "final")]
     pub is_final: bool,
-    /// A closed period that it has compared.
-    pub period: Option<PeriodName>,
+    /// The closed periods that it has compared. A year and its last quarter may have the same balances.
+    pub periods: Vec<PeriodName>,
     pub books_sha256: B256,
     pub policy: Option<Policy>,
     #[serde(flatten)]
@@ -159,6 +159,10 @@ pub struct Schedule {
     pub books: BTreeMap<(Compared, String), B256>,
     /// The first and the last entry of each lost file that may have been about it, and was given up.
     pub given_up: Vec<(u64, u64)>,
+    /// When the registers went back to an earlier state, and the funds with a last run from before that, if any has one.
+    pub stale: Option<(Timestamp, BTreeSet<String>)>,
+    /// How many differences the funds' last runs have set aside.
+    pub set_aside: u64,
 }
 
 fn subject<'a>(seen: &'a Seen) -> Subject<'a> {
@@ -166,8 +170,8 @@ fn subject<'a>(seen: &'a Seen) -> Subject<'a> {
 }
 
 impl<'a> Reader<'a> {
-    fn period_of(&self, run: &Run) -> Option<PeriodName> {
-        self.periods.iter().find(|it| it.has(&run.terms.basis)).map(|it| it.name)
+    fn periods_of(&self, run: &Run) -> impl Iterator<Item = PeriodName> {
+        self.periods.iter().filter(|it| it.has(&run.terms.basis)).map(|it| it.name)
     }
 
     /// Two periods may end at one block, so one that was asked about is `named`.
@@ -179,7 +183,7 @@ impl<'a> Reader<'a> {
             register: series.register,
             compared: series.compared,
             run_block: run.terms.basis.block,
-            period: named.map(|it| it.name).or_else(|| self.period_of(run)),
+            period: named.map(|it| it.name).or_else(|| self.periods_of(run).next()),
             finding: Finding::clone(&standing.finding),
             state: standing.state(),
             version: standing.version,
@@ -202,7 +206,7 @@ impl<'a> Reader<'a> {
             basis: terms.basis,
             until_block: terms.until_block,
             is_final: terms.is_final,
-            period: self.period_of(run),
+            periods: self.periods_of(run).collect(),
             books_sha256: terms.books_sha256,
             policy: terms.policy.clone(),
             method: terms.method.clone(),
@@ -355,13 +359,19 @@ impl<'a> Reader<'a> {
         let mut runs =
             Vec::from_iter(all.filter(|run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds)));
         runs.sort_by_key(|run| run.origin.entry);
-        for run @ Run { terms, .. } in runs {
+        for run @ Run { origin, terms, .. } in runs {
             let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
             schedule.books.extend(own.iter().map(|fund| ((terms.basis.compared, fund.clone()), terms.books_sha256)));
             let set_aside = own.iter().filter_map(|fund| terms.set_aside.get(fund)).sum();
             let by_wallet = own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count();
             let last = |fund: &String| self.registers.last_run(fund, &terms.basis, self.through);
-            let is_last = own.iter().filter_map(last).any(|it| it.origin.entry == run.origin.entry);
+            let ended =
+                Vec::from_iter(own.iter().filter(|it| last(it).is_some_and(|it| it.origin.entry == origin.entry)));
+            let is_last = !ended.is_empty();
+            schedule.set_aside += ended.iter().filter_map(|&fund| terms.set_aside.get(fund)).sum::<u64>();
+            if let Some(back) = self.went_back.filter(|it| is_last && origin.entry <= it.entries) {
+                schedule.stale.get_or_insert((back.time, BTreeSet::new())).1.extend(ended.into_iter().cloned());
+            }
             schedule.runs.push(ScheduledRun { run: self.run_row(run), funds: own, by_wallet, set_aside, is_last });
         }
         if !schedule.runs.is_empty() {

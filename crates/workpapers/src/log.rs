@@ -13,7 +13,7 @@ use bytes::Bytes;
 use corvid::B256;
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
-use ledger::workpapers::{Append, Change, Paper, Part};
+use ledger::workpapers::{Append, Change, Head, Paper, Part};
 use ledger::{ChangeId, Grant, Ledger, LedgerError, Refusal, State, Task, User, View, Work};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -152,9 +152,9 @@ impl Workpapers {
     }
 
     fn read_loaded<T>(&self, loaded: &Loaded, view: &State, user: &User, read: impl FnOnce(Reader) -> T) -> T {
-        let (through, last_break) = (view.recorded_workpapers().entries, view.workpapers.last_break);
+        let (through, &Head { last_break, went_back, .. }) = (view.recorded_workpapers().entries, &view.workpapers);
         let periods = &(self.closed_periods)(view);
-        block_in_place(|| read(Reader { registers: &loaded.registers, through, user, periods, last_break }))
+        block_in_place(|| read(Reader { registers: &loaded.registers, through, user, periods, last_break, went_back }))
     }
 
     pub async fn file(&self, view: &State, paper: Paper) -> Result<Bytes> {

@@ -5,7 +5,7 @@ use crate::holes::Holes;
 use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
 use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Result, State, Terms, require};
 use corvid::B256;
-use ledger::{PeriodName, User};
+use ledger::{PeriodName, User, workpapers::WentBack};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -197,6 +197,7 @@ pub struct Reader<'a> {
     pub(crate) periods: &'a [Closed],
     /// The highest number that a break has had.
     pub(crate) last_break: usize,
+    pub(crate) went_back: Option<WentBack>,
 }
 
 /// A break as it stands in one run.

@@ -5,7 +5,8 @@ use crate::registers::key;
 use crate::standing::{Break, Run, Series, Standing};
 use crate::{Act, Basis, BreakId, Compared, Finding, MAX_RUN_BREAKS, Reader, Result, State, Terms, require};
 use corvid::{Address, B256, Height, Millis, TokenId};
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a break is about. Several breaks of transactions may share it, such as two rows of one day with no hash.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +64,7 @@ impl<'a> Known<'a> {
 
     /// `None` if that changes nothing.
     fn found_as(&self, finding: &Finding, is_moved: bool) -> Option<Outcome> {
-        let Some((kept, run)) = self.followed.filter(|(it, _)| it.finding.difference == finding.difference) else {
+        let Some((kept, run)) = self.followed.filter(|(it, _)| it.finding.is_as(finding)) else {
             return Some(Outcome::Opened(finding.clone()));
         };
         if is_moved {
@@ -73,13 +74,19 @@ impl<'a> Known<'a> {
         (!is_same).then(|| Outcome::Kept(run.origin.entry, finding.clone()))
     }
 
-    fn not_found(&self, terms: &Terms) -> Option<Outcome> {
+    /// Those of the last run that found it.
+    fn finder(&self) -> &'a Terms {
         let (standing, run) = self.last;
-        let (was, finder) = standing.gone.as_ref().map_or((None, run), |(state, finder)| (Some(*state), finder));
-        if !would_find(terms, &standing.finding, &finder.terms) {
+        &standing.gone.as_ref().map_or(run, |(_, finder)| finder).terms
+    }
+
+    fn not_found(&self, terms: &Terms) -> Option<Outcome> {
+        let (standing, finder) = (self.last.0, self.finder());
+        let was = standing.gone.as_ref().map(|(state, _)| *state);
+        if !would_find(terms, &standing.finding, finder) {
             return (was.is_none() && !self.is_passed).then_some(Outcome::Passed);
         }
-        match terms.fate_of(self.id, &standing.finding.fund, &finder.terms) {
+        match terms.fate_of(self.id, &standing.finding.fund, finder) {
             fate if was == Some(fate) || was == Some(State::Cleared) => None,
             State::Cleared => Some(Outcome::Cleared),
             _ => Some(Outcome::SetAside),
@@ -144,12 +151,14 @@ impl<'a> Group<'a> {
 impl Reader<'_> {
     /// A run that has found just `findings` in the funds of its `terms`, beside differences that it has `set_aside`.
     ///
+    /// `is_vague` tells whether the books now lack the wallet or the hash that showed an earlier break.
     /// The reader must have all entries.
     pub fn save(
         &self,
         mut terms: Terms,
         findings: Vec<Finding>,
         set_aside: impl Iterator<Item = Finding>,
+        is_vague: impl Fn(&Finding) -> bool,
     ) -> Result<Act> {
         let (count, basis) = (findings.len(), &terms.basis.clone());
         require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
@@ -169,7 +178,9 @@ impl Reader<'_> {
             }
         }
         findings.iter().for_each(|it| groups.entry(Subject::of(basis.compared, it)).or_default().found.push(it));
+        let mut assets_set_aside = BTreeMap::<_, BTreeSet<_>>::new();
         for difference in set_aside {
+            assets_set_aside.entry(difference.fund.clone()).or_default().insert(difference.asset());
             *terms.set_aside.entry(difference.fund.to_string()).or_default() += 1;
             let group = groups.get(&Subject::of(basis.compared, &difference));
             terms.breaks_set_aside.extend(group.iter().flat_map(|it| &it.known).map(|it| it.id));
@@ -183,7 +194,15 @@ impl Reader<'_> {
             group.pair(|known, finding| {
                 outcomes.extend(known.found_as(finding, is_moved(&known)).map(|it| (known.id, it)))
             });
-            outcomes.extend(group.known.iter().filter_map(|it| Some((it.id, it.not_found(&terms)?))));
+            for known in &group.known {
+                // Under another date or wallet it is another subject, and a new policy may have set that aside.
+                let (finding, is_other_policy) = (known.finding(), known.finder().policy != terms.policy);
+                let has_company = assets_set_aside.get(&finding.fund).is_some_and(|it| it.contains(&finding.asset()));
+                if (is_other_policy && has_company) || is_vague(finding) {
+                    terms.breaks_set_aside.insert(known.id);
+                }
+                outcomes.extend(known.not_found(&terms).map(|it| (known.id, it)));
+            }
             outcomes
                 .extend(group.found.into_iter().zip(&mut new_ids).map(|(it, id)| (id, Outcome::Opened(it.clone()))));
         }

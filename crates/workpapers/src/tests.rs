@@ -92,7 +92,7 @@ fn in_short(rows: &[Row]) -> String {
 impl Firm {
     fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
         let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
-        read(Reader { registers, through, user: &user(name), periods, last_break: *last_break })
+        read(Reader { registers, through, user: &user(name), periods, last_break: *last_break, went_back: None })
     }
 
     fn add(&mut self, by: &str, decide: impl FnOnce(Reader) -> Result<Act>) -> Result<()> {
@@ -134,7 +134,7 @@ impl Firm {
     }
 
     fn save_as(&mut self, terms: Terms, findings: &[Finding], set_aside: &[Finding]) {
-        self.add("ann", |it| it.save(terms, findings.into(), set_aside.iter().cloned())).unwrap();
+        self.add("ann", |it| it.save(terms, findings.into(), set_aside.iter().cloned(), |_| false)).unwrap();
     }
 
     fn balances(&mut self, block: u8, findings: &[Finding]) {
@@ -236,7 +236,7 @@ fn a_limited_user_learns_nothing_of_other_funds() {
     assert!(matches!(firm.page("yew's", Filter::default(), None, 9), Err(Error::NotFound(_))));
     let of_elm = terms(Compared::Balances, &["elm"], 3);
     assert!(matches!(
-        firm.add("oak's", |it| it.save(of_elm, Vec::new(), std::iter::empty())),
+        firm.add("oak's", |it| it.save(of_elm, Vec::new(), std::iter::empty(), |_| false)),
         Err(Error::Forbidden(_))
     ));
 }
@@ -352,7 +352,7 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
     );
     assert!([1, 2].iter().all(|&id| matches!(firm.explain("ann", id), Err(Error::Unavailable(_)))));
     assert!(matches!(
-        firm.add("ann", |it| it.save(of_oak(3), Vec::new(), std::iter::empty())),
+        firm.add("ann", |it| it.save(of_oak(3), Vec::new(), std::iter::empty(), |_| false)),
         Err(Error::Unavailable(_))
     ));
     assert!(
@@ -395,6 +395,37 @@ fn a_break_that_another_way_of_comparing_may_hide_is_set_aside_until_the_same_wa
         }
         firm.save_as(other_books.clone(), &[], &[]);
         assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 Cleared"; 2]);
+    }
+}
+
+#[test]
+fn a_row_that_moves_to_another_date_is_not_cleared_by_a_new_policy_that_sets_it_aside() {
+    let threshold = |it: &str| reconciliation::Policy { threshold: it.parse().ok(), ..Default::default() };
+    let under = |policy, books| Terms {
+        policy: Some(threshold(policy)),
+        books_sha256: B256::repeat_byte(books),
+        ..terms(Compared::Transactions, &["oak"], 1)
+    };
+    for (policy, token, state) in [("100", 1, "SetAside"), ("5", 1, "Cleared"), ("100", 2, "Cleared")] {
+        let mut firm = Firm::default();
+        firm.close("FY", basis(0, 1));
+        firm.save_as(under("5", 1), &[booked("05-01", 2, 9)], &[]);
+        firm.save_as(under(policy, 2), &[], &[Finding { token: Address::repeat_byte(token), ..booked("05-02", 2, 4) }]);
+        assert_eq!([firm.package("FY"), firm.list(false)], [0; 2].map(|_| format!("B-1 9 {state}")));
+    }
+}
+
+#[test]
+fn a_row_in_the_wrong_period_loses_its_sign_off_if_its_date_changes() {
+    let late =
+        |ms, line| Finding { kind: "wrong_period".into(), booked_ms: Some(ms), block: Some(12), ..booked("", line, 5) };
+    let mut firm = Firm::default();
+    firm.close("FY", basis(0, 9));
+    firm.save(terms_of(basis(0, 9), &["oak"]), &[late(9, 2)]);
+    firm.sign_off(1);
+    for (row, state) in [(late(9, 3), "B-1 5 Approved"), (late(1, 3), "B-1 5 Open")] {
+        firm.save(terms_of(basis(0, 9), &["oak"]), &[row]);
+        assert_eq!(firm.package("FY"), state);
     }
 }
 

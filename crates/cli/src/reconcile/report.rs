@@ -117,9 +117,10 @@ impl Shown {
 
 fn saved(run: &Value) -> String {
     let [register, added, reopened, cleared] = ["register", "added", "reopened", "cleared"].map(|it| text(&run[it]));
-    let place = match run["period"].as_str() {
-        Some(period) => format!("for the package of {period}"),
-        None => "as a run of no closed period".into(),
+    let place = match &Vec::from_iter(run["periods"].as_array().into_iter().flatten().map(text))[..] {
+        [] => "as a run of no closed period".into(),
+        [period] => format!("for the package of {period}"),
+        periods => format!("for the packages of {}", periods.join(" and ")),
     };
     let words = format!(
         "\nSaved in the register {register}, {place}. Added: {added}. Reopened: {reopened}. Cleared: {cleared}."

@@ -74,8 +74,8 @@ pub fn find(columns: &[Written], lines: &[u64]) -> Result<Option<Totals>, Import
 fn adding_up(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
     let figures = columns.iter().filter(|it| it.has_figures()).map(|column| Figures::of(column, labelled));
     let figures = Vec::from_iter(figures);
-    // A note below the table, or a section's name above it, is no row of figures.
-    let has_figure = |row: &usize| figures.iter().any(|it| it.value(*row).is_some());
+    // A note below the table, or a section's name above it, is no row of figures. Nor is one of zeros, such as a check.
+    let has_figure = |row: &usize| figures.iter().any(|it| it.value(*row).is_some_and(|value| value != 0.0));
     let ends = Metered(0..labelled.len()).find(has_figure).zip(Metered((0..labelled.len()).rev()).find(has_figure));
     let Some((first, last)) = ends else { return Vec::new() };
     let of_end = |(row, other_end): (usize, usize)| {

@@ -228,6 +228,12 @@ fn a_total_is_told_by_an_exact_label_or_by_its_figures() {
 }
 
 #[test]
+fn a_row_of_zeros_hides_no_total() {
+    assert_eq!(totals("name,amount\nOak,100\nElm,250\nNet assets,350\nCheck,0.00"), [4]);
+    assert_eq!(totals("name,amount\nOpening,0\nNet assets,350\nOak,100\nElm,250"), [3]);
+}
+
+#[test]
 fn a_total_is_told_by_all_its_columns() {
     for (file, lines) in [
         ("Date,Fund,Value\n2025-12-31,Oak,100.50\n2025-12-31,Elm,200.25\n2025-12-31,,300.75", &[4][..]),

@@ -46,6 +46,11 @@ impl Rules {
         self >= Self::V0_4
     }
 
+    /// An accepted loss bears on the registers of breaks too.
+    pub(crate) fn has_workpapers(self) -> bool {
+        self > Self::V0_6
+    }
+
     /// A node is not removed while the ledger, a role or a file's second copy needs it.
     pub(crate) fn guards_removals(self) -> bool {
         self >= Self::V0_4

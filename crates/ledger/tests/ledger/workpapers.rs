@@ -90,6 +90,18 @@ fn a_file_needs_the_archive_and_three_stores_and_is_never_evicted() {
 }
 
 #[test]
+fn after_an_accepted_loss_no_number_of_a_break_is_used_again_even_by_a_slow_clock() {
+    let mut ledger = with_ann();
+    ledger.append_as(|it, _| it.last_break = 7).0.unwrap();
+    ledger.record();
+    for (millisecond, last_break) in [(9000, 9000), (5000, 14_000)] {
+        ledger.run(Command::AcceptLoss(millisecond)).unwrap();
+        let head = &ledger.state.workpapers;
+        assert_eq!((head.last_break, head.went_back.map(|it| it.entries)), (last_break, Some(1)));
+    }
+}
+
+#[test]
 fn a_successor_has_every_entry_and_its_file() {
     let mut old = with_ann();
     old.append_as(|_, _| ()).0.unwrap();

@@ -378,6 +378,7 @@ async fn no_way_of_comparing_clears_a_break_that_the_books_still_have() -> Resul
     assert!(
         ann.run(0, &format!("{save} --prices prices.csv --threshold 20")).await?.contains("Cleared: 0. Set aside: 2.")
     );
+    assert!(ann.run(0, "certify Oak --period Q2 --out aside/").await?.contains("as small or excluded: 2."));
     ann.run(1, &format!("{save} --sum-wallets")).await?;
     assert_eq!(ann.package("Oak", "Q2").await?, "B-1 9 set_aside, B-2 9 set_aside, B-3 9 open, B-4 9 open");
 
@@ -396,6 +397,39 @@ async fn no_way_of_comparing_clears_a_break_that_the_books_still_have() -> Resul
         "compared the transactions of these funds",
     ] {
         assert!(page.contains(words), "{words}: {page}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn books_that_leave_out_a_wallet_or_a_hash_clear_no_break_that_it_showed() -> Result<()> {
+    let (world, [ann, ..]) = firm().await?;
+    let (site, [cash, gold, oak, elm]) = (&world.turn.site, [CASH, GOLD, OAK, ELM].map(address));
+    verdict(&world.cluster.manifest, &["period", "close", "March", "--after", "900", "--at", "1000"]).await?;
+    // However they are spelled, these options read the books in one way.
+    for (wallet, ignored, status, state) in
+        [(&*elm, "A,B", 1, "open"), ("", "A,B", 0, "set_aside"), (&oak, "B,A", 0, "cleared")]
+    {
+        site.write(
+            "own.csv",
+            &format!("fund,wallet,token,amount,A,B\nOak,{wallet},{cash},1000,,\nOak,{oak},{gold},50,,"),
+        )?;
+        let save = format!("reconcile own.csv --unit base --ignore-columns {ignored} --period March --save r");
+        let said = ann.run(status, &save).await?;
+        assert!(said.contains("for the packages of ") && said.contains("March") && said.contains("Q1"), "{said}");
+        assert_eq!(ann.package("Oak", "March").await?, format!("B-1 -1000 {state}, B-2 1000 {state}"));
+    }
+
+    let moved = ann.json(0, "statement Elm --movements --at 1000").await?["movements"][0].take();
+    let [time, hash] = ["time", "tx_hash"].map(|it| moved[it].as_str().unwrap_or_default());
+    for (hash, status, expected) in [
+        (&*format!("{:#066x}", 7), 1, "B-3 -300 open, B-4 300 open"),
+        ("", 0, "B-3 -300 cleared, B-4 300 set_aside"),
+        (hash, 0, "B-3 -300 cleared, B-4 300 cleared"),
+    ] {
+        site.write("moves.csv", &format!("fund,date,token,amount,tx_hash\nElm,{time},{cash},300,{hash}"))?;
+        ann.run(status, "reconcile --transactions moves.csv --unit base --period Q1 --save r").await?;
+        assert_eq!(ann.package("Elm", "Q1").await?, expected);
     }
     Ok(())
 }

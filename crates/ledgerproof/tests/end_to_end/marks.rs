@@ -98,6 +98,11 @@ async fn a_negative_balance_is_marked_and_warned_of_in_every_answer() -> Result<
         for format in ["table", "json", "csv", "parquet"] {
             assert_eq!(printed(&world, &["sql", &sum], format)?[0].contains(READ), is_negative, "{fund} as {format}");
         }
+        // Oak is overdrawn only at the last of these, and the first rows are as a rule written before that is read.
+        let blocks = String::from_iter((1..=200).map(|block| format!(", {block}")));
+        let long = format!("select amount from fund_balances('{fund}'{blocks})");
+        let [file, _] = printed(&world, &["sql", &long], "csv")?;
+        assert_eq!((file.starts_with("amount,"), file.matches(READ).count()), (true, is_negative.into()), "{file}");
         for sql in [&sum, &format!("begin; declare c cursor for {sum}; fetch c; fetch c; end")] {
             let warnings =
                 notices(&world, sql).await?.into_iter().filter(|it| it.starts_with("WARNING") && it.contains(READ));

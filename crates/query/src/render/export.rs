@@ -27,7 +27,7 @@ impl Answer {
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
             let ending = (&mut self.ending).await?;
-            // The heading can warn only of what was read for the first rows.
+            // The heading can warn only of what was read for the first rows. A later warning goes beside the next row.
             let mut next = self.batches.try_next().await?;
             let found = self.findings.warning().map(|it| format!("; {}", it.briefly())).unwrap_or_default();
             let mut out = Csv::narrowed(
@@ -35,11 +35,17 @@ impl Answer {
                 Some(ending.stamp),
                 &(ending.in_heading() + &found),
             );
-            let mut memory = self.memory.hold(0);
+            let (mut memory, mut has_warned) = (self.memory.hold(0), !found.is_empty());
             while let Some(batch) = next {
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
                 for row in 0..batch.num_rows() {
-                    out.row(columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" }));
+                    let cells = columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" });
+                    if let Some(warning) = (row == 0 && !has_warned).then(|| self.findings.warning()).flatten() {
+                        out.row_with(cells, &format!("WARNING: {}", warning.briefly()));
+                        has_warned = true;
+                    } else {
+                        out.row(cells);
+                    }
                 }
                 let part = out.take();
                 memory.grow_to(WAITING_PARTS * part.len());

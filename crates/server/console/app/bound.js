@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { field, form, h, submitButton } from "./dom.js";
 import { count, moment } from "./format.js";
 import { askedParams, current, go, href, isEdited, remember } from "./route.js";
-import { BEGINNING, askedAt, listsOf, subjectHref } from "./links.js";
+import { BEGINNING, SO_FAR, askedAt, listsOf, subjectHref } from "./links.js";
 import { notice, warningList } from "./states.js";
 import { shortHex } from "./values.js";
 
@@ -78,7 +78,8 @@ export function boundFields(params, hasPeriod = false) {
 
   const asked = () => ({
     after: exact(typed().after),
-    at: exact(typed().at),
+    at: exact(typed().at.replace(SO_FAR, "")),
+    so_far: typed().at.includes(SO_FAR),
     provisional: provisional.checked,
     period: period.choice.value || undefined,
   });

@@ -26,7 +26,7 @@ const place = (period, block) => (period === null ? `block ${count(block)}` : `t
 
 /** @type {(run: SavedRun) => string} */
 const runWords = (run) =>
-  `${capital(run.compared)} of ${place(run.period, run.block)}, saved by ${visible(run.saved_by)} on ${moment(run.saved_at)}`;
+  `${capital(run.compared)} of ${place(run.periods.join(" and the period ") || null, run.block)}, saved by ${visible(run.saved_by)} on ${moment(run.saved_at)}`;
 
 /** @type {(name: string | null, time: string | null) => Child} */
 const person = (name, time) => name !== null && stack(text(name), h("small", {}, moment(time ?? 0)));

@@ -18,7 +18,7 @@ const nameOf = (/** @type {Token} */ held) =>
   `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}${held.token_id ? ` item ${held.token_id}` : ""}`;
 
 /** @type {Tab} */
-export function chartTab(panel, { fund, wallet, at, after, period, token, token_id, provisional }, page) {
+export function chartTab(panel, { fund, wallet, at, so_far, after, period, token, token_id, provisional }, page) {
   /** @type {(stamp: Stamp, signal: AbortSignal) => Promise<Token[]>} Those that were held at some time in the period. */
   async function earlierTokens(stamp, signal) {
     const params = { fund, wallet, after, period, provisional, limit: MOST_TOKENS, ...pinned(stamp) };
@@ -30,7 +30,7 @@ export function chartTab(panel, { fund, wallet, at, after, period, token, token_
   load(panel, page, async (signal) => {
     /** @type {Holdings} */
     const answer = await get("holdings", {
-      params: { fund, wallet, at, period, provisional, limit: MOST_TOKENS },
+      params: { fund, wallet, at, so_far, period, provisional, limit: MOST_TOKENS },
       signal,
     });
     /** @type {Token[]} */

@@ -153,10 +153,10 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
   async function compare(/** @type {AbortSignal} */ signal) {
     markAsked();
     own.compared = undefined;
-    const [params, { provisional }] = [asked(), bound.asked()];
+    const [params, { provisional, so_far }] = [asked(), bound.asked()];
     // Copies, so that the certificate is of the bytes that were compared even if a file is edited meanwhile.
     const files = { books: await picker.read(), ...(await policy.read()) };
-    const [body, sent] = [bodyOf(files), { ...params, provisional, file_names: namesOf(Object.values(files)) }];
+    const [body, sent] = [bodyOf(files), { ...params, provisional, so_far, file_names: namesOf(Object.values(files)) }];
     try {
       const [answer, headers] = await send(call, own, files, { params: sent, body, signal });
       return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);

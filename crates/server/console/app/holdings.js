@@ -14,7 +14,11 @@ const columns = (stamp) => [
   {
     title: "Token",
     cell: (row) =>
-      tokenName(row, stamp, tabHref(stamp, "chart", { token: row.token, token_id: row.token_id, ...atRow(row) })),
+      tokenName(
+        row,
+        stamp,
+        tabHref(stamp, "chart", { token: row.token, token_id: row.token_id, ...atRow(stamp, row) }),
+      ),
   },
   BALANCE_COLUMN,
   { title: "In the smallest unit", numeric: true, cell: (row) => h("span", { class: "units" }, row.amount) },

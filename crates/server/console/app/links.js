@@ -10,10 +10,16 @@ export const subjectHref = (params) => href(params.wallet ? "wallet" : "fund", p
 /** As “After”, it asks for all history, also under a closed period. */
 export const BEGINNING = "The beginning";
 
+/** After a block in “At”, it says that the block only repeats an earlier answer's W, and is no period's end. */
+export const SO_FAR = " so far";
+
+/** @type {(stamp: Stamp) => string} */
+const reached = (stamp) => `${stamp.block}${stamp.final ? "" : SO_FAR}`;
+
 /** @type {(stamp: Stamp) => Params} The question on the screen, with W pinned to the block shown. A closed period pins its own. */
 export function askedAt(stamp) {
   const question = askedParams();
-  return { ...question, at: question.at ?? (question.period ? null : stamp.block) };
+  return { ...question, at: question.at ?? (question.period ? null : reached(stamp)) };
 }
 
 /**
@@ -24,8 +30,9 @@ export const startingAt = (first) => ({
   list_after: first > 0 ? first - 1 : (askedParams().period ?? askedParams().after) && BEGINNING,
 });
 
-/** @type {(row: Dated) => Params} A row of one interval leads to that interval's end. */
-export const atRow = ({ as_of: end, block }) => (end === undefined ? {} : { at: block, every: null });
+/** @type {(stamp: Stamp, row: Dated) => Params} A row of one interval leads to that interval's end. */
+export const atRow = (stamp, { as_of: end, block }) =>
+  end === undefined ? {} : { at: block === stamp.block ? reached(stamp) : block, every: null };
 
 /** @type {(stamp: Stamp, tab: string, params: Params) => string} Another tab, at the bound shown and with the lists that it rests on. */
 export function tabHref(stamp, tab, params) {
@@ -45,7 +52,7 @@ export const listsOf = (stamp) => `${stamp.funds_version}.${stamp.tokens_version
 /** @type {(stamp: Stamp, row: Token & Dated & { fund?: string }) => HTMLElement} */
 export function behind(stamp, row) {
   const { token, token_id, fund = askedParams().fund } = row;
-  const params = { fund, token, token_id, ...startingAt(0), ...atRow(row) };
+  const params = { fund, token, token_id, ...startingAt(0), ...atRow(stamp, row) };
   const link = (/** @type {string} */ tab) => h("a", { href: tabHref(stamp, tab, params) }, `Its ${tab}`);
   return h("span", { class: "links" }, link("movements"), fund !== undefined && link("wallets"));
 }

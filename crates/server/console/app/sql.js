@@ -40,8 +40,8 @@ export function sqlPage(main, params, page) {
     keep();
     markAsSent();
     load(result, page, async (signal) => {
-      const { at, provisional, period } = bound.asked();
-      const request = { sql: editor.value, at, provisional, period, so_far: soFar.checked };
+      const { at, so_far, provisional, period } = bound.asked();
+      const request = { sql: editor.value, at, provisional, period, so_far: so_far || soFar.checked };
       return work({ ...request, tables: await files.tables() }, signal);
     });
   }

@@ -26,7 +26,7 @@ function movementsHref(stamp, line) {
   return tabHref(stamp, "movements", {
     token,
     token_id,
-    ...atRow(line),
+    ...atRow(stamp, line),
     ...(first !== undefined && startingAt(first)),
   });
 }

@@ -13,6 +13,18 @@ test("holdings and their exports are so far until a block is stated", async () =
   assert.ok((await user.download("Export CSV")).bytes.includes("; final"));
 });
 
+test("a link from an answer that is so far leads to another, until a block is stated", async () => {
+  await user.visit("/fund?fund=known");
+  await user.sees("so far, through block");
+  await user.follow("Its movements");
+  await user.sees("Balance after");
+  await user.sees("so far, through block");
+  assert.ok((await user.download("Export CSV")).bytes.includes("so far, through block "));
+  await page.getByLabel("At block").fill("127");
+  await user.press("Show");
+  await user.sees("and final, through block 127");
+});
+
 test("a query that computes with a block is refused until the figures so far are asked for", async () => {
   await user.visit("/sql?q=select sum(600 - block) from blocks");
   await user.press("Run");

@@ -66,9 +66,14 @@ impl<'a> Pairs<'a> {
     }
 
     /// The parameters of `T`, as they were written.
-    pub fn written<T: IntoParams>(&self) -> Vec<&'a str> {
+    fn written<T: IntoParams>(&self) -> Vec<&'a str> {
         let known = T::into_params(|| None);
         self.0.iter().copied().filter(|pair| known.iter().any(|it| pair.split('=').next() == Some(&it.name))).collect()
+    }
+
+    /// The same as decoded names and values.
+    pub fn given<T: IntoParams>(&self) -> Result<Vec<(String, String)>> {
+        Self(self.written::<T>()).rest()
     }
 
     /// Takes out the parameters of `T`.

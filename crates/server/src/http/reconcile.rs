@@ -151,15 +151,16 @@ async fn reconcile(
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
     let compared = books.funds.keys().filter(|_| saving.is_some()).cloned().collect();
-    block_in_place(|| drop(books));
     let scope = Scope {
         bound: &bound,
+        balances: Some(&books),
         matched: None,
         funds: compared,
         materiality: materiality.as_ref(),
         named_wallets: named_wallets.as_ref(),
     };
     let saved = OptionFuture::from(saving.map(|it| it.save(&node, &memory, scope, &breaks))).await.transpose()?;
+    block_in_place(|| drop(books));
     let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
     Ok(unread.noted_on(reply.send(&bound, Vec::new(), |row| &row.assessment).await))
 }
@@ -214,6 +215,7 @@ async fn reconcile_transactions(
     let matched = Some(Matching { question: &question, cut_offs, until_block: own.until_block, zone: &own.zone });
     let scope = Scope {
         bound: &bound,
+        balances: None,
         matched,
         funds: compared,
         materiality: materiality.as_ref(),

@@ -145,12 +145,33 @@ async fn entries_wait_for_an_archive_that_is_gone(it: Archived) -> Result<()> {
 }
 
 async fn a_backup_alone_has_every_entry_and_file(it: Archived) -> Result<()> {
-    let (shown, backup) = (sign_off(&it).await?, it.back_up().await?);
+    let (admin, save) = (Desk::of_admin(it.dir(), it.admin()), "reconcile more.csv --unit base --period Q1 --save q1");
+    let book =
+        |nth: u64| fs::write(it.dir().join("more.csv"), format!("fund,token,amount\nOak,{},5", address(nth << 40)));
+    let shown = sign_off(&it).await?;
+    until("the period", || admin.run(0, "period close Q1 --at 500")).await?;
+    book(1)?;
+    until("a run", || admin.run(1, save)).await?;
+    let backup = it.back_up().await?;
     it.world.cluster.kill()?;
     let archive = format!("{}.new", it.location);
     let restored = it.restore("restored", &[text(&backup), "--accept-loss", "--archive", &archive])?;
     let _running = it.start(&restored)?;
-    assert_kept(&it, &restored, &shown).await
+    assert_kept(&it, &restored, &shown).await?;
+
+    // Later entries may have been lost, with the numbers that they gave to breaks.
+    let admin = Desk::of_admin(it.dir(), &restored);
+    let is_warned = async || {
+        let certify = format!("certify Oak --period Q1 --out {}/", rand::random::<u64>());
+        admin.run(0, &certify).await.map(|said| said.contains("any later entries were lost"))
+    };
+    assert!(until("a package", is_warned).await?);
+    book(2)?;
+    until("a new run", || admin.run(1, save)).await?;
+    assert!(!until("another package", is_warned).await?);
+    let new = admin.json(0, "breaks list q1 --open").await?["breaks"][0]["id"].take();
+    assert!(new.as_str().is_some_and(|id| id.len() > "B-1000000000".len()), "{new}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

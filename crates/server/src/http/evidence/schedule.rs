@@ -7,6 +7,7 @@ use corvid::B256;
 use evidence::package::{BREAKS_TABLE, attachment_name};
 use evidence::{Answer, BreakList, Report, ShownBreak};
 use jiff::Timestamp;
+use ledger::warning::counted;
 use query::{Csv, Stamp};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use workpapers::{Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
 /// A browser could not open a page with all of a large register's.
 const SHOWN_BREAKS: usize = 2000;
 
-/// The most funds that a run's sentence names.
+/// The most funds that a sentence names.
 const NAMED_FUNDS: usize = 20;
 
 /// The SHA-256 of the books in each fund's last run of each kind.
@@ -46,7 +47,7 @@ pub struct Scheduled {
 
 impl Scheduled {
     pub fn new(
-        Schedule { runs, mut breaks, books, given_up }: Schedule,
+        Schedule { runs, mut breaks, books, given_up, stale, set_aside }: Schedule,
         funds: &BTreeSet<String>,
         stamp: Stamp,
     ) -> Result<Self> {
@@ -63,7 +64,20 @@ impl Scheduled {
             let RunRow { register, saved_at, .. } = &it.run;
             format!("In the run of {register} at {saved_at}, the small differences together reach the threshold. So the books do not agree.")
         });
-        let list = BreakList { left_out, warnings: of_losses.chain(of_sums).collect(), ..BreakList::default() };
+        let of_restore = stale.map(|(time, funds)| {
+            format!(
+                "At {time:.0} the registers were put back to an earlier state, and any later entries were lost. A last run of {} \
+                 is from before that. So this period's breaks may be missing, or stand as they did earlier.",
+                named(&Vec::from_iter(funds))
+            )
+        });
+        let of_policy = counted(
+            set_aside,
+            "Differences that the last runs set aside as small or excluded",
+            "They are not among the breaks",
+        );
+        let warnings = of_losses.chain(of_restore).chain(of_sums).chain(of_policy).collect();
+        let list = BreakList { left_out, warnings, ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
         }
@@ -100,11 +114,15 @@ fn state_in_words(state: State) -> String {
     name[..1].to_uppercase() + &name[1..]
 }
 
+fn named(funds: &[String]) -> String {
+    if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") }
+}
+
 fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun) -> String {
     let RunRow { register, saved_by, saved_at, books_sha256, method, .. } = run;
     let Method { window_days, zone, netting, reading } = method;
     let what = if run.basis.compared == Compared::Balances { "balances" } else { "transactions" };
-    let whose = if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") };
+    let whose = named(funds);
     let ways = [
         Some(run.policy.as_ref().map_or("exactly".into(), |policy| format!("under the policy {}", json!(policy)))),
         Some(match *by_wallet {

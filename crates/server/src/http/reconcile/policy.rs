@@ -60,13 +60,8 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let mut pairs = Pairs::of(parts)?;
-        let is_of_reading = |pair: &&str| {
-            pair.split_once('=')
-                .is_some_and(|(name, value)| !NOT_OF_READING.contains(&name) && !["", "false"].contains(&value))
-        };
-        let written = [pairs.written::<FileParams>(), pairs.written::<MatchParams>()].concat();
         Ok(Self {
-            reading: written.into_iter().filter(is_of_reading).map(String::from).collect(),
+            reading: reading([pairs.given::<FileParams>()?, pairs.given::<MatchParams>()?].concat()),
             file: pairs.take()?,
             policy: pairs.take()?,
             matching: pairs.take()?,
@@ -74,6 +69,21 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
             question: pairs.rest()?,
         })
     }
+}
+
+/// It is the same however the parameters are encoded, and in whatever order their lists are.
+fn reading(given: Vec<(String, String)>) -> BTreeSet<String> {
+    let mut reading = BTreeSet::new();
+    for (name, value) in given.iter().filter(|(name, _)| !NOT_OF_READING.contains(&&**name)) {
+        let values = match (&**name, &**value) {
+            ("ignore_columns", _) => value.split(',').collect(),
+            ("ignore_text", _) => value.split(import::Options::BETWEEN_TEXTS).collect(),
+            ("exact_digits", "false") => Vec::new(),
+            (_, value) => vec![value],
+        };
+        reading.extend(values.into_iter().filter(|it| !it.is_empty()).map(|it| format!("{name}={it}")));
+    }
+    reading
 }
 
 impl PolicyParams {

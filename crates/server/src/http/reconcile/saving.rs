@@ -8,10 +8,12 @@ use crate::http::question::Question;
 use crate::node::Node;
 use admission::Account;
 use corvid::{Asset, B256, Height, Millis};
+use holdings::Books;
 use ledger::{PeriodName, Pin};
 use query::Bound;
 use reconciliation::{Amount, Assessment, Class, Materiality, NamedWallets, transactions};
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
@@ -76,6 +78,7 @@ pub async fn saving(
 /// What a reconciliation has compared.
 pub struct Scope<'a> {
     pub bound: &'a Bound,
+    pub balances: Option<&'a Books>,
     pub matched: Option<Matching<'a>>,
     pub funds: BTreeSet<String>,
     pub materiality: Option<&'a Materiality>,
@@ -91,12 +94,36 @@ pub struct Matching<'a> {
     pub zone: &'a str,
 }
 
+/// The rows of transactions that have no hash, by fund, asset and amount.
+#[derive(Default)]
+struct Hashless<'a>(BTreeMap<&'a str, Vec<&'a transactions::Entry>>);
+
+impl<'a> Matching<'a> {
+    fn without_hash(self) -> Hashless<'a> {
+        let of_fund = |(fund, rows): (&'a String, &'a Vec<transactions::Entry>)| {
+            let mut rows = Vec::from_iter(rows.iter().filter(|row| row.tx_hash.is_none()));
+            rows.sort_unstable_by_key(|&row| (row.asset, &row.amount.0));
+            (fund.as_str(), rows)
+        };
+        Hashless(self.question.entries.iter().map(of_fund).collect())
+    }
+}
+
+impl Hashless<'_> {
+    /// Whether one may be a row of this break. If that had several, only their sum is known, so any amount will do.
+    fn may_have(&self, finding: &Finding) -> bool {
+        let (asset, amount) = (finding.asset(), (finding.lines.len() == 1).then_some(&finding.books.0));
+        let order = |row: &&transactions::Entry| (row.asset, amount.and(Some(&row.amount.0))).cmp(&(asset, amount));
+        self.0.get(&*finding.fund).is_some_and(|rows| rows.binary_search_by(order).is_ok())
+    }
+}
+
 impl Saving {
     /// `rows` may include differences that were set aside.
     pub async fn save(self, node: &Node, memory: &Account, scope: Scope<'_>, rows: &[impl Found]) -> Result<Saved> {
         let (
             Self { register, request, addition, books_sha256, reading },
-            Scope { bound, matched, funds, materiality, named_wallets },
+            Scope { bound, balances, matched, funds, materiality, named_wallets },
         ) = (self, scope);
         if !bound.stamp().certified {
             return Err(ApiError::invalid("only a run of certified blocks can be saved"));
@@ -150,7 +177,15 @@ impl Saving {
         addition.entry.note_beside(node, &request.author.name, words).await?;
         let decide = |reader: Reader, _: &_| {
             let set_aside = rows.iter().filter(|row| !is_break(row.assessment())).map(|row| row.finding(matched));
-            reader.save(terms, findings, set_aside)
+            let hashless = LazyCell::new(|| matched.map(Matching::without_hash).unwrap_or_default());
+            let lacks_wallet = |it: &Finding| match balances {
+                Some(books) => books.funds[&*it.fund].has_without_wallet(it.asset()),
+                None => named_wallets.is_none_or(|named| !named.has(&it.fund)),
+            };
+            let is_vague = |it: &Finding| {
+                (it.wallet.is_some() && lacks_wallet(it)) || (it.hash_is_booked && hashless.may_have(it))
+            };
+            reader.save(terms, findings, set_aside, is_vague)
         };
         let reply = |reader: Reader| Ok(reader.saved(register).map(|(run, counts)| Saved { run, counts }));
         match node.workpapers.add(&request, BTreeMap::new(), decide, reply).await? {
@@ -204,9 +239,9 @@ impl Found for transactions::Break {
         let candidates = self.candidates.as_ref();
         let entries = matched.map_or(&[][..], |it| &it.question.entries[&self.fund]);
         let asset = Asset { token: self.token, token_id: self.token_id };
-        let booked_ms = |&line: &u32| {
+        let row = |&line: &u32| {
             let nth = entries.binary_search_by_key(&(asset, self.wallet, line), |it| (it.asset, it.wallet, it.line));
-            Some(entries[nth.ok()?].when.first)
+            Some(&entries[nth.ok()?])
         };
         // The first candidate is the row that was left over.
         let own_lines = self.lines.iter().chain(candidates.and_then(|it| it.lines.first()));
@@ -224,8 +259,9 @@ impl Found for transactions::Break {
             value: self.assessment.value.clone(),
             lines: self.lines.iter().chain(candidates.into_iter().flat_map(|it| &it.lines)).copied().collect(),
             date: self.date.as_deref().map(Box::from),
-            booked_ms: own_lines.filter_map(booked_ms).min(),
+            booked_ms: own_lines.filter_map(row).map(|it| it.when.first).min(),
             tx_hash: self.tx_hash.map(Box::new),
+            hash_is_booked: self.lines.iter().filter_map(row).any(|it| it.tx_hash.is_some()),
             block: self.place.as_ref().map(|place| place.block),
             event_index: self.place.as_ref().and_then(|place| place.event_index),
             candidates: candidates.map(|it| it.tx_hashes.clone()).unwrap_or_default(),
