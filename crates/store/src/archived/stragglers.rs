@@ -13,6 +13,7 @@ const SLOWER: f64 = 4.0;
 const LEAST_WAIT: Duration = Duration::from_secs(2);
 
 /// The usual time is the median of the last uploads, as far as they ended after a straggler began or just before.
+/// If none did, it is the last one's.
 const REMEMBERED: usize = 32;
 const JUST_BEFORE: Duration = Duration::from_secs(5);
 
@@ -52,9 +53,10 @@ impl Stragglers {
         let (began, least, upload) = (Instant::now(), self.hedges.least_silence, &upload);
         let attempt = |nth: u64| async move {
             let name = CopyName { seq: name.seq | nth << ATTEMPT_SHIFT, ..name };
+            let began = Instant::now();
             match upload(name).await {
                 Err(_) if nth > 0 => Err(()),
-                result => Ok(result.map(|()| name)),
+                result => Ok(result.map(|()| (name, began.elapsed()))),
             }
         };
         let lateness = |time: Duration| match self.usual_time(bytes, began) {
@@ -62,18 +64,20 @@ impl Stragglers {
             None => Duration::ZERO,
         };
         let first = self.hedges.race((0..ATTEMPTS).map(attempt).collect(), 1, lateness).await;
-        let name = first.expect("the first attempt always ends the race").remove(0)?;
+        let (name, took) = first.expect("the first attempt always ends the race").remove(0)?;
         let mut recent = self.recent.lock();
-        recent.push_front(Upload { bytes, took: began.elapsed(), ended: Instant::now() });
+        recent.push_front(Upload { bytes, took, ended: Instant::now() });
         recent.truncate(REMEMBERED);
         Ok(name)
     }
 
     fn usual_time(&self, bytes: u64, began: Instant) -> Option<Duration> {
         let recent = self.recent.lock();
-        let is_alike = |it: &&Upload| it.bytes >= LONG_BYTES.min(bytes / MOST_RATIO) && it.ended + JUST_BEFORE >= began;
+        let is_alike = |it: &&Upload| it.bytes >= LONG_BYTES.min(bytes / MOST_RATIO);
+        let alike = recent.iter().filter(is_alike).enumerate();
+        let newest = alike.take_while(|(nth, it)| *nth == 0 || it.ended + JUST_BEFORE >= began);
         let scaled = |it: &Upload| it.took.mul_f64((bytes as f64 / it.bytes.max(1) as f64).max(1.0));
-        let mut times = Vec::from_iter(recent.iter().filter(is_alike).map(scaled));
+        let mut times = Vec::from_iter(newest.map(|(_, it)| scaled(it)));
         times.sort_unstable();
         times.get(times.len() / 2).copied()
     }
@@ -117,6 +121,16 @@ mod tests {
         assert_eq!(after(4, &[(20, true), (1, false), (1, false)]).await, (Some(0), 20));
         assert_eq!(after(4, &[(1, false)]).await, (None, 1));
         assert_eq!(after(64, &[(999, true)]).await, (Some(0), 999));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_upload_is_held_against_the_last_that_arrived() {
+        let stragglers = Stragglers::new(Duration::ZERO);
+        race(&stragglers, 4, &[(1, true)]).await;
+        for _ in 0..2 {
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(race(&stragglers, 4, &[(99, true), (1, true)]).await, (Some(1), 5));
+        }
     }
 
     #[tokio::test(start_paused = true)]
