@@ -5,6 +5,9 @@
 //!
 //! A file has one zstd frame for each of its entries. While the last is short, a new entry goes into a copy of it.
 
+#[cfg(test)]
+mod tests;
+
 use crate::entry::Entry;
 use crate::loaded::{Loaded, chained, damaged};
 use crate::{Act, Closed, Error, Reader, Result, require};
@@ -14,7 +17,7 @@ use corvid::B256;
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use ledger::workpapers::{Append, Change, Head, Paper, Part};
-use ledger::{ChangeId, Grant, Ledger, LedgerError, Refusal, State, Task, User, View, Work};
+use ledger::{COPIES, ChangeId, Grant, Ledger, LedgerError, Refusal, State, Task, User, View, Work};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use store::{Priority, Store};
@@ -40,6 +43,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_TEXT_BYTES: usize = 1 << 30;
 const MAX_TEXT_BYTES_FOR_RUN: usize = 768 << 20;
 const MAX_ALL_ATTACHED_BYTES: u64 = 256 << 30;
+
+/// Attachments may take a tenth of the stores' room. None is ever evicted or deleted, so they must leave the rest to the chain.
+const ATTACHED_SHARE_DIVISOR: u64 = 10;
 
 /// Who asks for an entry.
 pub struct Request {
@@ -277,15 +283,16 @@ impl Workpapers {
         attachments: BTreeMap<B256, Bytes>,
         decide: impl FnOnce(Reader, &State) -> Result<Act>,
     ) -> Result<u64> {
-        if let Some(entry) = self.made(&view, request).await? {
-            return Ok(entry);
-        }
         let (after, loaded) = (view.recorded_workpapers(), self.load(&view).await?);
         if loaded.entries() != after.entries {
             // The lease has lapsed, or the ledger was taken back. Either way this entry would rest on others than `after`.
             drop(loaded);
             *self.loaded.write().await = Loaded::default();
             return Err(Error::Unavailable("another entry came first".into()));
+        }
+        // Under the same guard as the decision. A hole may hide the first attempt, and must then refuse this one.
+        if let Some(entry) = loaded.registers.made(request.change(), request.digest)? {
+            return Ok(entry);
         }
         let (mut append, frame) = self.read_loaded(&loaded, &view, &request.author, |reader| {
             let act = decide(reader, &view)?;
@@ -295,7 +302,8 @@ impl Workpapers {
                 Act::GiveUp(parts) => gives_up.clone_from(parts),
                 Act::Explain(..) | Act::Approve(_) => {}
             }
-            let line = line(&loaded, request, act, attachments.values().map(|it| it.len() as u64).sum())?;
+            check_attached(&loaded, &view, attachments.values().map(|it| it.len() as u64).sum())?;
+            let line = line(&loaded, request, act)?;
             let append = Append {
                 after,
                 digest: chained(after.digest, &line),
@@ -329,8 +337,29 @@ impl Workpapers {
     }
 }
 
+/// The bytes that the stores can hold with all their copies, in equal parts on those that are large enough.
+fn room_for_originals(view: &State) -> Option<u64> {
+    let stores = view.nodes.iter().filter(|node| node.takes_writes());
+    let mut rooms = Vec::from_iter(stores.filter_map(|store| store.lasting_bytes()));
+    rooms.sort_unstable_by(|a, b| b.cmp(a));
+    let copies = COPIES.min(rooms.len()) as u64;
+    (1..).zip(rooms).filter(|&(count, _)| count >= copies).map(|(count, room)| count * room / copies).max()
+}
+
+/// Refuses so many further `bytes` of attachments if they are past the share.
+fn check_attached(loaded: &Loaded, view: &State, bytes: u64) -> Result<()> {
+    let share = room_for_originals(view).map_or(u64::MAX, |room| room / ATTACHED_SHARE_DIVISOR);
+    let (most, why) = match share < MAX_ALL_ATTACHED_BYTES {
+        true => (share, ", a tenth of its stores' room: leave the files out, or have an admin give the stores more"),
+        false => (MAX_ALL_ATTACHED_BYTES, ""),
+    };
+    let fits = bytes == 0 || loaded.registers.attached_bytes + bytes <= most;
+    require!(fits, Limit, "nothing was saved: this cluster may hold {} MiB of attachments{why}", most >> 20);
+    Ok(())
+}
+
 /// The entry as text, if there is room for it.
-fn line(loaded: &Loaded, request: &Request, act: Act, attached_bytes: u64) -> Result<Vec<u8>> {
+fn line(loaded: &Loaded, request: &Request, act: Act) -> Result<Vec<u8>> {
     let most = if matches!(act, Act::Run { .. }) { MAX_TEXT_BYTES_FOR_RUN } else { MAX_TEXT_BYTES };
     let time = Timestamp::from_second(Timestamp::now().as_second()).expect("it is the present");
     let entry = Entry { change: request.change(), request: request.digest, by: request.author.name.clone(), time, act };
@@ -338,8 +367,6 @@ fn line(loaded: &Loaded, request: &Request, act: Act, attached_bytes: u64) -> Re
     line.push(b'\n');
     let full = "nothing was saved: a cluster may hold";
     require!(loaded.text_bytes + line.len() <= most, Limit, "{full} {} MiB of such entries", most >> 20);
-    let attached = loaded.registers.attached_bytes + attached_bytes;
-    require!(attached <= MAX_ALL_ATTACHED_BYTES, Limit, "{full} {} GiB of attachments", MAX_ALL_ATTACHED_BYTES >> 30);
     // An entry that cannot be read back would shut every register for good.
     serde_json::from_slice::<Entry>(&line).map_err(|why| Error::Invalid(format!("this cannot be saved: {why}")))?;
     Ok(line)

@@ -16,12 +16,12 @@ struct Firm {
 }
 
 /// "oak's" sees only that fund.
-fn user(name: &str) -> User {
+pub(crate) fn user(name: &str) -> User {
     let funds = name.strip_suffix("'s").map(|fund| [fund.into()].into());
     User { name: name.into(), role: Role::Analyst, funds, token_hash: B256::ZERO }
 }
 
-fn balance(fund: &str, token: u8, difference: i64) -> Finding {
+pub(crate) fn balance(fund: &str, token: u8, difference: i64) -> Finding {
     let (token, difference) = (Address::repeat_byte(token), Amount(difference.into()));
     Finding { fund: fund.into(), token, kind: "differs".into(), difference, ..Finding::default() }
 }
@@ -71,7 +71,7 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
     }
 }
 
-fn terms(compared: Compared, funds: &[&str], block: u8) -> Terms {
+pub(crate) fn terms(compared: Compared, funds: &[&str], block: u8) -> Terms {
     let basis = basis(0, block);
     terms_of(if compared == Compared::Balances { basis.of_balances() } else { basis }, funds)
 }
@@ -80,7 +80,7 @@ fn unrecorded(block: u64, amount: i64) -> Finding {
     Finding { kind: "unrecorded".into(), block: Some(block), ..balance("oak", 1, amount) }
 }
 
-fn named(id: usize, period: Option<&str>, version: Option<u64>) -> Named {
+pub(crate) fn named(id: usize, period: Option<&str>, version: Option<u64>) -> Named {
     Named { id: BreakId(id), period: period.map(name), version }
 }
 
