@@ -46,7 +46,7 @@ fn request(id: u128) -> Request {
 }
 
 fn save(reader: Reader, _: &State) -> Result<Act> {
-    reader.save(terms(Compared::Balances, &["oak"], 9), vec![balance("oak", 1, 5)], std::iter::empty())
+    reader.save(terms(Compared::Balances, &["oak"], 9), vec![balance("oak", 1, 5)], std::iter::empty(), |_| false)
 }
 
 async fn explain(papers: &Workpapers, attached: Option<usize>) -> Result<()> {
