@@ -99,7 +99,10 @@ async fn main() {
     let count: u64 = args.next().map_or(48, |arg| arg.parse().unwrap());
     let size = format!("history_blocks = {}\nhistory_events = {}", count * BLOCKS, count * EVENTS);
     let profile = format!("{size}\ndensity = [[0, 1], [1, 1]]\n{}", args.next().unwrap_or(DENSE.into()));
-    let (world, events) = (World::new(&profile, Config::default()).await, (count * EVENTS) as f64);
+    let (world, events) = (
+        World::new(&profile, Config::default(), accounts::ReadConfig::default().reply_bytes).await,
+        (count * EVENTS) as f64,
+    );
     world.extend((1..=count).map(|nth| nth * BLOCKS).collect()).await;
     let settled = async || {
         world.until_indexed().await;

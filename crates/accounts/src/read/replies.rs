@@ -45,18 +45,27 @@ impl Replies {
         CALL_BYTES.min(self.bytes / 4).max(1)
     }
 
-    /// A slice that is larger than all the room waits until it is alone.
+    /// Another node's call. A slice that is larger than all the room waits until it is alone.
     pub async fn admit(&self, class: Class, claim: Claim) -> Allowance {
-        let room = self.rooms[usize::from(class == Class::Background)].clone();
-        let (free, most, permits) = match claim {
-            Claim::AsFree => (FREE_BYTES.min(self.bytes / 128), self.call_bytes(), Vec::new()),
-            Claim::Sizes | Claim::LargeSizes => (0, 0, Vec::new()),
-            Claim::Reserved(bytes) => {
-                let permit = room.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await;
-                (u64::MAX, u64::MAX, Vec::from_iter(permit))
-            }
+        let (room, most) = (self.rooms[usize::from(class == Class::Background)].clone(), self.most(claim));
+        let (free, permit) = match claim {
+            Claim::Reserved(bytes) => (most, room.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await.ok()),
+            _ => (FREE_BYTES.min(self.bytes / 128), None),
         };
-        Allowance { room, free, most, taken: Mutex::new((0, permits)) }
+        Allowance { room, free, most, taken: Mutex::new((0, Vec::from_iter(permit))) }
+    }
+
+    /// A read of this node's own takes none of the room: its caller may leave it standing while waiting for another.
+    pub fn admit_own(&self, claim: Claim) -> Allowance {
+        Allowance { room: self.rooms[0].clone(), free: u64::MAX, most: self.most(claim), taken: Mutex::default() }
+    }
+
+    fn most(&self, claim: Claim) -> u64 {
+        match claim {
+            Claim::AsFree => self.call_bytes(),
+            Claim::Reserved(_) => u64::MAX,
+            Claim::Sizes | Claim::LargeSizes => 0,
+        }
     }
 }
 
@@ -103,5 +112,6 @@ mod tests {
         drop(calls);
         let alone = admit(Class::Large, Claim::Reserved(1 << 40)).unwrap();
         assert!(alone.take(1 << 40) && !call().take(101));
+        assert!(replies.admit_own(Claim::AsFree).take(3200) && !replies.admit_own(Claim::AsFree).take(3201));
     }
 }

@@ -77,8 +77,8 @@ pub fn serve(parts: &Arc<Parts>, routes: &mut net::Routes) {
     routes.handle_large_question(move |read: Read| {
         let parts = parts.clone();
         async move {
-            let (results, room) = parts.seek_all(read).await;
-            (results.into_iter().collect(), room)
+            let room = Arc::new(parts.replies.admit(read.class, read.claim).await);
+            (parts.seek_all(read, room.clone()).await.into_iter().collect(), room)
         }
     });
 }
@@ -144,10 +144,12 @@ impl RemoteTask for Reading<'_> {
     /// It has tried every copy, so what fails is left out, and the other runs are not given up with it.
     fn here(&self, items: Vec<usize>) -> BoxFuture<'_, Reply> {
         let note = |error: &ReadError| tracing::debug!(%error, "a run was not read, and its blocks are scanned");
-        let kept = move |(results, _): (Vec<Result<_, _>>, _)| {
-            results.into_iter().flat_map(|it| it.inspect_err(note)).collect()
-        };
-        self.parts.seek_all(self.call(items)).map(kept).map(Ok).boxed()
+        let kept = move |results: Vec<Result<_, _>>| results.into_iter().flat_map(|it| it.inspect_err(note)).collect();
+        self.parts
+            .seek_all(self.call(items), Arc::new(self.parts.replies.admit_own(self.claim)))
+            .map(kept)
+            .map(Ok)
+            .boxed()
     }
 }
 
@@ -283,12 +285,9 @@ impl Parts {
         Ok(Reading { parts: self, want, class, claim: Claim::AsFree, horizon: Height::MAX, groups, seeks })
     }
 
-    /// With the room that its results take.
-    async fn seek_all(&self, read: Read) -> (Vec<Result<(usize, Offers), ReadError>>, Arc<Allowance>) {
+    async fn seek_all(&self, read: Read, room: Arc<Allowance>) -> Vec<Result<(usize, Offers), ReadError>> {
         let Read { want, class, claim, horizon, groups, seeks } = read;
-        let room = Arc::new(self.replies.admit(class, claim).await);
-        let own = room.clone();
-        let want = Arc::new((want, Joint::new(horizon, claim == Claim::LargeSizes, move |bytes| own.take(bytes))));
+        let want = Arc::new((want, Joint::new(horizon, claim == Claim::LargeSizes, move |bytes| room.take(bytes))));
         let weight = |accounts: &[Address]| if accounts.len() > LOOK_UP_SEEKS { Weight::Heavy } else { Weight::Light };
         let width = groups.iter().map(|it| self.turns.width(class, weight(it))).min().unwrap_or(1);
         let seek = |(nth, group, file, is_kept): (usize, usize, File, bool)| {
@@ -302,7 +301,7 @@ impl Parts {
                 self.turns.run(class, weight(&groups[group]), read).boxed()
             }
         };
-        (stream::iter(seeks).map(seek).buffer_unordered(width).collect().boxed().await, room)
+        stream::iter(seeks).map(seek).buffer_unordered(width).collect().boxed().await
     }
 }
 

@@ -79,12 +79,19 @@ fn plain(excerpts: &[Excerpt], extent: Extent) -> Vec<(Address, Option<U256>, Po
 impl Trial {
     /// With the first `checkpoints` stored and indexed.
     async fn new(seed: u64, config: Config, checkpoints: u64) -> Self {
+        Self::with_replies(seed, config, checkpoints, accounts::ReadConfig::default().reply_bytes).await
+    }
+
+    async fn with_replies(seed: u64, config: Config, checkpoints: u64, reply_bytes: u64) -> Self {
         let profile = format!(
             "seed = {seed}\nhistory_blocks = {HISTORY}\nhistory_events = 40000\nfunds = 3\nlargest_fund = 5\naccounts = 300\n\
              contracts = 400\nitem_flows = true\ndensity = [[0, 1], [1, 3]]\nempty_spans = [[700, 900]]"
         );
-        let mut trial =
-            Self { world: World::new(&profile, config).await, rng: StdRng::seed_from_u64(seed), wallets: Vec::new() };
+        let mut trial = Self {
+            world: World::new(&profile, config, reply_bytes).await,
+            rng: StdRng::seed_from_u64(seed),
+            wallets: Vec::new(),
+        };
         trial.grow(checkpoints).await;
         let (view, mut legs) = (trial.view(), BTreeMap::<Address, usize>::new());
         let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
@@ -209,6 +216,14 @@ async fn stored_sums_give_just_the_postings_that_are_made_directly() {
         assert_eq!(kinds, [Kind::In, Kind::Out, Kind::Internal, Kind::Joined, Kind::Left, Kind::Irregular]);
         assert!(postings.iter().any(|it| it.1.is_some()));
     }
+}
+
+/// How its jobs are divided depends on which calls meet, so it counts no files.
+#[tokio::test(flavor = "multi_thread")]
+async fn sums_are_the_same_if_holders_withhold_most_of_what_jobs_read() {
+    let mut trial = Trial::with_replies(14, small(), 150, 64 << 10).await;
+    let funds = trial.import_sizes(&[400, 60, 12]);
+    trial.check(&funds, 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -66,7 +66,7 @@ pub struct World {
 }
 
 impl World {
-    pub async fn new(profile: &str, config: Config) -> Self {
+    pub async fn new(profile: &str, config: Config, reply_bytes: u64) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let sim = Simulator::open(Profile::parse(profile).unwrap(), dir.path()).unwrap();
         let (mut ledgers, mut listeners) = (Vec::<Arc<LocalLedger>>::new(), Vec::new());
@@ -89,7 +89,7 @@ impl World {
             let locating = locator::Config { builds: false, ..Default::default() };
             let locator = Locator::start(locating, ledger.clone(), store.clone(), peers.clone(), &mut routes);
             let accounts = accounts::Reader::start(
-                accounts::ReadConfig { cache_bytes: 64 << 20, reply_bytes: 256 << 10, silence, ..Default::default() },
+                accounts::ReadConfig { cache_bytes: 64 << 20, reply_bytes, silence, ..Default::default() },
                 ledger.clone(),
                 store.clone(),
                 locator,
