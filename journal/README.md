@@ -95,6 +95,7 @@ found it, its cause, the fix and the wrong guesses.
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [fund-sums](fund-sums.md): large funds' sums from the index by account, and why sealing no longer writes them
 - [sums-in-one-pass](sums-in-one-pass.md): why funds' sums wait for merges and read each run once, and the one rule for waiting
+- [busiest-funds](busiest-funds.md): why the hottest wallets' sums filled three stores, replies that are withheld, and jobs that divide by bytes
 - [answers-from-accounts](answers-from-accounts.md): a fund's postings from its wallets' legs, work that questions share, and pages that cost by their rows
 - [imports-and-recounts](imports-and-recounts.md): patches that cost by what an import changes, ABIs that pause nothing, and auditing sums
 - [giant-imports](giant-imports.md): a large patch made in strips along the folds, and new funds' scans that give way to questions

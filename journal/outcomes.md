@@ -1157,6 +1157,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | Writing an archive takes the test's addresses | Fixed in the tests | [archive-writer-takes-the-tests-addresses](bugs/archive-writer-takes-the-tests-addresses.md) | None |
 | Reading ahead lands in a count of bytes | Fixed in the tests | [reading-ahead-lands-in-a-count](bugs/reading-ahead-lands-in-a-count.md) | The tests themselves |
 | A random test wanted enough legs of each account | Fixed in the tests | [a-count-of-legs-for-each-account](bugs/a-count-of-legs-for-each-account.md) | No leg was wrong or missing |
+| Replies fill a store's memory | Fixed | [replies-fill-a-store](bugs/replies-fill-a-store.md) | `calls_together_keep_to_the_room_and_small_ones_still_pass`, `what_a_holder_has_no_room_for_comes_once_in_a_second_round_or_is_only_measured` |
 | The checker judged a repeated save as a new question | Fixed in the checker | [a-repeated-save-is-judged-as-new](bugs/a-repeated-save-is-judged-as-new.md) | An independent review found it as strict in every other case |
 
 ## Others
