@@ -105,7 +105,11 @@ impl Share {
     ///
     /// Returns how long the count took.
     pub(super) async fn trim(&self) -> Result<Duration> {
-        let (began, before) = (Instant::now(), *self.usage.lock().await);
+        let usage = self.usage.lock().await;
+        // The count takes the place of `before`, so it must find every copy that is in that.
+        drop(self.writes.write().await);
+        let (began, before) = (Instant::now(), *usage);
+        drop(usage);
         let counted = self.copies.run(count).await?;
         let (took, mut usage) = (began.elapsed(), self.usage.lock().await);
         *usage = (*usage + counted).saturating_sub(before);
@@ -231,4 +235,31 @@ fn time_of(name: &str, bytes: &[u8]) -> Timestamp {
         false => postcard::from_bytes::<Vec<Frame>>(bytes).ok().and_then(|frames| Some(frames.last()?.last)),
     };
     time.unwrap_or(Timestamp::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use archive::{Key, Location};
+
+    #[tokio::test]
+    async fn a_count_does_not_forget_a_copy_that_is_being_written() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let archive = Archive::open(&Location::Folder(dir.path().join("archive")), Key([0; 32]))?;
+        let gauge: Gauge = |_| Ok(store::Space { size: 1 << 30, free: 1 << 30, reserve: 0 });
+        let share = Share::open(Copies::new(dir.path().join("spool")), gauge, archive);
+        // As `keep` leaves it when its write begins.
+        *share.usage.lock().await = room_for(1);
+        let writing = share.writes.read().await;
+        let write = async {
+            // A count that does not wait has ended by then.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let written = share.copies.write(&format!("{HISTORY}/0/1"), b"a");
+            drop(writing);
+            anyhow::Ok(written?)
+        };
+        tokio::try_join!(share.trim(), write)?;
+        assert_eq!(*share.usage.lock().await, room_for(1));
+        Ok(())
+    }
 }
