@@ -96,7 +96,7 @@ On that build, with the patches in `patches/` that still apply, 271 of 279 said 
 | `repeat-hides-removed-wallets` | Its set-up failed on a new field of `/v1/funds`, which is now left out where it adds nothing. It was not run again |
 
 Two recorded loads of 150 s, with seeds 701091 and 701092, sent 27,547 requests through 61 faults of nodes, disks, zones, the archive and the chain. Their checker first raised 338 alarms, all for repeats of a question that differed
-in `final`. With `load-final.patch` it raised none. The load takes its four patches in any order, with `patch -N -p1`.
+in `final`. With `load-final.patch` it raised none. The load's four patches have since become [one](patches/load.patch).
 
 ## What the reviews found in the tests
 

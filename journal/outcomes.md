@@ -32,6 +32,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A restore with a backup reused a version](bugs/restore-reuses-a-version.md) | Fixed. Versions skip in every restore | | `every_restore_skips_versions` |
 | [Short questions filled the query log's share](bugs/short-questions-fill-the-logs-share.md) | Fixed | | `neither_short_questions_nor_their_refusals_fill_the_share` |
 | [One analyst's attachments filled the stores](bugs/attachments-fill-the-stores.md) | Fixed. They have a tenth of the stores' room | | `attachments_and_their_copies_take_a_tenth_of_the_stores` |
+| [The query log's copies exceeded their share](bugs/count-forgets-a-copy-of-the-log.md) | Fixed | | `a_count_does_not_forget_a_copy_that_is_being_written` |
 | [A repeat could make a second entry in a register](bugs/repeat-during-a-mend-makes-a-second-entry.md) | Fixed | | `a_repeat_makes_no_second_entry_if_the_file_of_its_first_comes_back_just_then` |
 | [A filter on a rank by day was answered](bugs/rank-by-period-is-answered.md) | Fixed | [design](five-rules-for-periods.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 
