@@ -92,6 +92,7 @@ found it, its cause, the fix and the wrong guesses.
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [account-backfill](account-backfill.md): what that index costs a backfill, first runs that stay with their writers, and the zero address
+- [backfill-stragglers](backfill-stragglers.md): one slow server of a bucket, merges during a backfill, and smaller last runs
 - [holdings-index](holdings-index.md): a fund's balances at any block, and whether to index every account
 - [fund-sums](fund-sums.md): large funds' sums from the index by account, and why sealing no longer writes them
 - [sums-in-one-pass](sums-in-one-pass.md): why funds' sums wait for merges and read each run once, and the one rule for waiting

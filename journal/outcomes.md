@@ -42,6 +42,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 |---|---|---|---|
 | `slow-stores-are-asked-for-whole-pages`, again | Fixed: too many background scans computed at once. One question in about 300 still times out | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `all_scans_may_wait_at_once_but_only_one_for_each_core_computes` |
 | slow-syncs-everywhere-stop-reads | Fixed for syncs of 2 s, where 1 question of 901 still failed. Longer ones are open | [slow-syncs-everywhere-stop-reads](bugs/slow-syncs-everywhere-stop-reads.md) | None in CI |
+| A third of the workers stood still at 11B events | Fixed | [one-slow-server-sets-the-buckets-pace](bugs/one-slow-server-sets-the-buckets-pace.md) | `only_an_upload_that_is_far_slower_than_its_like_is_sent_again` |
 | unknown-rate-limit-starves-w | Fixed. Under a limit for each whole second, the cluster still uses only about half of the allowance | [unknown-rate-limit-starves-w](bugs/unknown-rate-limit-starves-w.md) | `a_limit_in_any_words_slows_the_calls_and_is_waited_out`, `calls_stay_slow_while_they_are_refused_and_are_fast_again_soon_after` |
 | short-list-of-receipts-stops-w | Fixed | [short-list-of-receipts-stops-w](bugs/short-list-of-receipts-stops-w.md) | `single_receipts_are_asked_for_if_a_blocks_list_is_short` |
 

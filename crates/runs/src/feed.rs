@@ -1,6 +1,6 @@
 //! Reads from the stored events what is in nobody's memory: after a crash, a loss, a discard or an upgrade.
 
-use crate::schedule::{self, awaits_compaction};
+use crate::schedule::{self, MANY_UNINDEXED, awaits_compaction};
 use crate::{Error, Index, LONGEST_REST, REST_FACTOR, Upkeep};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream};
@@ -99,10 +99,13 @@ impl<I: Index> Upkeep<I> {
         });
         feed.stalls.observe(heads, now);
 
-        // A node's own batches may wait so long to be written, and must then be written.
-        let patience = self.config.longest_wait + self.config.patience.max(LONGEST_REST);
         let (most, mut mine, mut end) = (SEGMENTS_PER_LOOK * self.config.threads, Reads::new(), None::<Height>);
         for &(family, family_end) in &families {
+            // A node's own batches may wait for more, and must then be written. The last few wait for nothing.
+            let patience = match is_over && due(family, Span::new(0, family_end)).nth(MANY_UNINDEXED).is_none() {
+                true => self.config.short_patience(),
+                false => self.config.longest_wait + self.config.patience.max(LONGEST_REST),
+            };
             let is_mine = |&(owner, _, span): &(&NodeName, _, Span)| {
                 let stall = feed.stalls.of(&(family, owner.clone()), now);
                 let falls_here = || {

@@ -57,6 +57,13 @@ pub struct Config {
     pub computes_in_place: bool,
 }
 
+impl Config {
+    /// How long a node may leave the last pieces of some work undone, while others have nothing to do.
+    fn short_patience(&self) -> Duration {
+        ((self.longest_wait + self.patience) / 9).max(LONGEST_REST)
+    }
+}
+
 /// What one index's runs hold, and how the ledger knows them.
 pub trait Index: Send + Sync + Sized + 'static {
     /// Each has runs of its own.

@@ -1,18 +1,15 @@
 //! Begins merges, writes their shards, and gives up the runs that are lost.
 
-use crate::schedule::{self, Mergers};
+use crate::schedule::{self, MANY_UNINDEXED, Mergers};
 use crate::{Error, Index, LONGEST_REST, Upkeep};
 use corvid::Span;
-use jobs::Runner;
+use jobs::{Runner, Stalls};
 use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
 use ledger::{Command, Loss, State};
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-
-/// So many segments without a run mean that more runs are coming, and merging waits for those.
-const MANY_UNINDEXED: usize = 16;
 
 /// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
 const MERGE_REST_FACTOR: u32 = 2;
@@ -90,8 +87,9 @@ impl<I: Index> Upkeep<I> {
         let merger = Merger { upkeep: self, index };
         let runner = Runner::new(&merger);
         let planner = async {
+            let mut stalls = Stalls::default();
             loop {
-                runner.offer(self.own_shards(&self.ledger.view()));
+                runner.offer(self.own_shards(&self.ledger.view(), &mut stalls));
                 self.rest(Duration::ZERO).await;
             }
         };
@@ -99,9 +97,14 @@ impl<I: Index> Upkeep<I> {
     }
 
     /// Small merges go first, from the newest, since they keep the tip's runs few. Large ones end in turn, and so free their inputs.
-    fn own_shards(&self, view: &State) -> Vec<Shard<I::Family>> {
+    ///
+    /// While a merge gets no further, other workers take turns at each shard, since its writer may be up and yet unable.
+    fn own_shards(&self, view: &State, stalls: &mut Stalls<MergeId, usize>) -> Vec<Shard<I::Family>> {
         let (mergers, mut own) = (LazyCell::new(|| Mergers::new(view)), Vec::new());
-        for (family, _) in I::families(view) {
+        let (families, now) = (I::families(view), Instant::now());
+        let merges = families.iter().flat_map(|&(family, _)| &I::runs(view, family).merges);
+        stalls.observe(merges.map(|(&id, merge)| (id, merge.shards.len())), now);
+        for (family, _) in families {
             let runs = I::runs(view, family);
             let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs;
             for (&merge, begun) in &runs.merges {
@@ -109,14 +112,16 @@ impl<I: Index> Upkeep<I> {
                 let outsize = schedule::outsize_shards::<I>(view, family, begun.shape);
                 let is_large = begun.shape.shard_bits >= schedule::LARGE_SHARD_BITS;
                 let place = if is_large { merge.0 } else { !merge.0 };
+                let stalled = stalls.of(&merge, now).div_duration_f64(self.config.short_patience()) as usize;
                 for nth in open {
                     let is_outsize = outsize.contains(&nth);
                     let [first, second] =
                         mergers.of(merge, begun.shape, nth, is_outsize).map(|it| it == Some(self.here()));
+                    let stands_in = stalled > 0 && mergers.any(merge, nth, stalled) == Some(self.here());
                     // The longest go first, and two nodes meet in the middle of the shards that either may write.
                     let rank = (!first, !is_outsize && is_large);
                     let turn = if first { (place, nth) } else { (!place, !nth) };
-                    own.extend((first || (second && is_urgent)).then_some((
+                    own.extend((first || (second && is_urgent) || stands_in).then_some((
                         rank,
                         turn,
                         Shard { family, merge, nth, is_urgent },

@@ -18,6 +18,9 @@ const MOST_INPUTS: usize = 1024;
 /// So many runs are merged even while more are coming. A look-up reads from each.
 const MANY_RUNS: usize = 256;
 
+/// So many segments without a run mean that more runs are coming, and merging waits for those.
+pub const MANY_UNINDEXED: usize = 16;
+
 /// What a run counts as beside its entries, so that those with none are merged too.
 const EMPTY_WEIGHT: u64 = 1024;
 
@@ -146,11 +149,16 @@ impl<'a> Mergers<'a> {
         let owners = self.owners.of(shard_key(self.owner_bits, shape, shard)).iter().take(COPIES_BESIDE_FOLDER);
         let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
         if owners.is_empty() || is_outsize {
-            let nth = (jobs::scatter((id.0, shard)) as usize).checked_rem(self.workers.len());
-            return [nth.map(|nth| self.workers[nth]), None];
+            return [self.any(id, shard, 0), None];
         }
         let [first, second] = [0, 1].map(|turn| owners[(id.0 as usize + shard as usize + turn) % owners.len()]);
         [Some(first), Some(second).filter(|_| shape.shard_bits >= LARGE_SHARD_BITS)]
+    }
+
+    /// All workers, one for each `turn`, in an order of that shard's own.
+    pub fn any(&self, id: MergeId, shard: u32, turn: usize) -> Option<&'a NodeName> {
+        let nth = (jobs::scatter((id.0, shard)) as usize).wrapping_add(turn).checked_rem(self.workers.len());
+        nth.map(|nth| self.workers[nth])
     }
 }
 

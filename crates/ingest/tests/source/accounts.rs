@@ -181,6 +181,22 @@ async fn a_worker_that_is_up_and_does_nothing_has_its_segments_indexed_by_anothe
 }
 
 #[tokio::test]
+async fn a_worker_that_is_up_and_does_nothing_has_its_shards_merged_by_another() {
+    let rig = history().await;
+    let config = UpkeepConfig { patience: Duration::ZERO, longest_wait: Duration::ZERO, ..unmerged() };
+    run(&rig, config, &rig.store);
+    let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    rig.ledger.join(node("idle", "", true));
+    // Each of the two has one of the shards.
+    let inputs = Vec::from_iter(view.accounts.of(Family::Balances).by_id.keys().copied());
+    let shape = ledger::runs::Shape { pages: 0, shard_bits: 1, row_bits: 0 };
+    rig.ledger.apply(Command::Accounts(Family::Balances, RunChange::Merge { inputs, shape })).unwrap();
+    let view = rig.until("merged", |view| view.accounts.of(Family::Balances).merges.is_empty()).await;
+    assert!(covers(&view, BLOCKS) && runs(&view) == 1);
+    holds_the_chains_legs(&rig, &rig.store, &view).await;
+}
+
+#[tokio::test]
 async fn a_lost_run_is_built_again_although_compaction_has_joined_its_blocks_to_others() {
     let rig = history().await;
     run(&rig, unmerged(), &rig.store);
