@@ -53,6 +53,14 @@ With runs, shards and merges at 1/128 of their size, the same local cluster merg
 
 **Smaller last runs took a fifth off the memory, and nothing off the CPU, which is 0.74 times 0.6.0's rate against a target of 0.9.** The wait of 15 s at 100M events on 32 cores did not show at this size, and was not measured again.
 
+They also cost questions. At 20M events three nodes were left with 11 runs in place of 3, too unequal to be merged. The slowest import then took 6 to 11 s in place of 3, though other changes were not ruled out.
+**So runs now shrink only with eight workers or more, whose runs are merged anyway, and a small cluster has the middle column's memory again.**
+
+## The third run
+
+With these changes W took 244 s, and all but two segments and nine shards were indexed at 340 s. Those fell to two nodes, one of which was up but got no request confirmed by the ledger, and the rest idled for 110 s.
+Work was taken over only from a node that was down, or after 90 s. Other workers now take turns at a merge that has stood still for 10 s, and at the last 16 segments. That has been tested only in one process.
+
 ## What stands in the way
 
 1. **The bucket takes 128 bytes an event.** At about 85 MB/s for its median machine, 78 of them need 215 s for 11B events, which is more than the target's 190 s. First runs would have to stay out of it.

@@ -185,7 +185,8 @@ impl<I: Index> Upkeep<I> {
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
         let is_full = |it: &Ready| {
-            let is_tapered = it.weight >= self.config.least_run_weight && schedule::is_near_end(&view, it.batches);
+            let is_tapered = it.weight >= self.config.least_run_weight
+                && schedule::should_taper(&view, it.batches, &self.config.merges);
             it.weight >= self.config.run_weight || is_tapered
         };
         ready.retain(|_, it| is_idle || is_stuck || it.is_late || is_full(it));

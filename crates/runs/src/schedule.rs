@@ -49,8 +49,11 @@ pub fn may_seal(view: &State, node: &NodeName) -> bool {
 }
 
 /// Whether a worker's share of the ranges that nobody has yet is down to so many `segments`. Its runs so halve in turn.
-pub fn is_near_end(view: &State, segments: usize) -> bool {
-    has_fresh_ranges(view) && view.log.pending.len() <= segments * view.workers().count()
+///
+/// That is only for so many workers that their runs will be merged anyway. The small ones would otherwise stay.
+pub fn should_taper(view: &State, segments: usize, policy: &MergePolicy) -> bool {
+    let workers = view.workers().count();
+    workers as u64 >= policy.growth && has_fresh_ranges(view) && view.log.pending.len() <= segments * workers
 }
 
 fn has_fresh_ranges(view: &State) -> bool {

@@ -127,7 +127,8 @@ impl Store for Stuck {
 #[tokio::test]
 async fn a_run_is_written_before_it_is_full_once_half_of_a_backfill_is_stored() {
     let rig = history().await;
-    let config = UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, ..unmerged() };
+    let merges = MergePolicy { growth: 1, ..unmerged().merges };
+    let config = UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, merges, ..unmerged() };
     let accounts = Some(Upkeep::start(config, rig.ledger.clone(), apart(&rig)));
     let store = Arc::new(Stuck(rig.store.clone(), 8..usize::MAX, 0.into()));
     Rig::run(Parts { accounts, store, ..rig.parts(rig.ledger.clone()) });
@@ -146,7 +147,7 @@ async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
 async fn the_last_legs_of_a_backfill_do_not_wait_for_more() {
     let rig = history().await;
     let store = apart(&rig);
-    run(&rig, UpkeepConfig { run_weight: 1 << 40, longest_wait: NEVER, ..unmerged() }, &store);
+    run(&rig, UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, ..unmerged() }, &store);
     let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
     assert_eq!(runs(&view), 1);
     holds_the_chains_legs(&rig, &store, &view).await;
