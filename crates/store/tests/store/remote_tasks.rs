@@ -48,10 +48,6 @@ impl RemoteTask for ScanOf {
         self.2
     }
 
-    fn last_resort_silence(&self) -> Duration {
-        Duration::from_secs(600)
-    }
-
     fn call(&self, _: Vec<usize>) -> Scan {
         Scan
     }
@@ -151,7 +147,7 @@ async fn a_look_up_does_not_wait_for_a_holder_that_is_at_work_and_slow() {
     };
     let (remote, file, serve) = holders_with(Duration::from_millis(200), add_route).await;
     let (_servers, look_up) = (serve(), ScanOf(file, None, Patience::LookUp));
-    assert_eq!(before_any_time_out(&remote, &look_up).await, ["another holder"]);
+    assert_eq!(found_within(&remote, &look_up, 750).await, ["another holder"]);
 }
 
 #[tokio::test]
@@ -159,14 +155,14 @@ async fn a_look_up_is_made_here_once_its_silent_holders_answer_no_probes() {
     let (remote, file, _unanswered) = three_holders(Duration::from_millis(20)).await;
     file.copies.iter().for_each(|copy| remote.ledger.vitals().slow_peers.confirm(&copy.node, 9));
     let look_up = ScanOf(file, None, Patience::LookUp);
-    assert_eq!(before_any_time_out(&remote, &look_up).await, ["the asker"]);
+    assert_eq!(found_within(&remote, &look_up, 200).await, ["the asker"]);
 }
 
-/// It counts in steps, so that a pause of this process does not count. A look-up's call is given up after 20 s.
-async fn before_any_time_out(remote: &Remote, task: &ScanOf) -> Vec<String> {
+/// Steps of 20 ms leave out a pause of this process. The last resort begins after 5 s, and a call is given up after 20.
+async fn found_within(remote: &Remote, task: &ScanOf, steps: u32) -> Vec<String> {
     let view = remote.ledger.view();
     let mut found = store::on_holders(remote, &view, task, vec![0]).try_concat();
-    for _ in 0..750 {
+    for _ in 0..steps {
         if let Ok(found) = tokio::time::timeout(Duration::from_millis(20), &mut found).await {
             return found.unwrap();
         }
