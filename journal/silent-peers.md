@@ -39,3 +39,19 @@ On virtual time, with time-outs of 1 s, finding the one of 16 that answers takes
 ## A cycle of mirrors
 
 Early in that run 60 mirrors stood still for 8 s, which is how long one waits for a relay. By reading, a mirror that leaves a busy member can be sent to one that was sent to it. It now takes no referral until it has been brought something. This was not repeated.
+
+## What was measured
+
+In the third large run the withheld event was listed after 2.9 s. The changes were not timed apart.
+
+**On one machine they gained nothing.** That was `harness mixed` with nine nodes in three zones on six cores, 4M events and 500 questions a second, beside other work on the same disk. The later build has others' changes too. No question failed.
+
+| The worst second's p99, in ms, for each run | Before | After |
+|---|---|---|
+| A zone is paused | 196; 235; 228 | 2,548; 314; 255; 258 |
+| A zone is killed | 113; 214; 138 | 184; 255; 169; 125 |
+
+In the first run after, a read from the disk took 10 ms in place of under 1, and the p99 was over 1 s before any fault. This cluster is too small to show the causes above: each file has three copies, and a folder takes any number of looks.
+The restart was not repeated on one machine, and neither were the 2.3 s at 100M events.
+
+Nothing was changed for [overload or for a question's CPU](serving-under-load.md#what-stands-in-the-way), so both targets are still missed.
