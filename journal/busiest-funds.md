@@ -58,7 +58,7 @@ That build also has 39be75c6, which changes how runs are written, and its job fi
 | The worst other import | 2.8 to 3.0 s | 6.0 to 10.9 s |
 | Runs of balances after the backfill, counted once | 3 | 11 |
 
-The tapered last runs are the likely cause, since every wallet is sought in each, and background threads hashed 1.8 times as much. The two changes were not measured apart.
+The tapered last runs are the likely cause, since every wallet is sought in each, and background threads hashed 1.8 times as much. The two changes were not measured apart. Since 929e4ebd runs taper only with eight workers or more, and this was not measured again.
 
 - The giant's direct sum takes about 17 CPU-s, while its jobs go through the same legs. Its reads have the jobs' priority, so it computes nothing for its first 7 s or so.
 - An import of over 1,024 seeks is a large read too, and waits with those.
