@@ -37,7 +37,7 @@ COSTS = {
     "ledgerproof/end_to_end/archives::": Cost(50, 0.5, 0),
     "ledgerproof/end_to_end/backups::": Cost(40, 1, 0),
     "ledgerproof/end_to_end/forks::": Cost(40, 1, 0),
-    "ledgerproof/end_to_end/stored::": Cost(300, 1, 1),  # They take turns at fixed addresses.
+    "ledgerproof/end_to_end/stored::": Cost(450, 1, 1),  # They take turns at fixed addresses.
     "ledgerproof/end_to_end/tutorial::": Cost(45, 2, 0),
     "ledgerproof/postgres/a_transaction_never_certifies": Cost(60, 1, 0),
     "lint/": Cost(5, 1),

@@ -53,7 +53,12 @@ pub fn refill_mark(node: &ManifestNode) -> PathBuf {
     node.dir.join("query-log.refill")
 }
 
-fn has_index_by_account(archive: &Path) -> bool {
+fn is_attachment(name: &str) -> bool {
+    name.ends_with(".txt")
+}
+
+/// Those have an index by account and registers of breaks.
+fn is_since_0_7(archive: &Path) -> bool {
     !is_of(archive, "0.5.") && !is_of(archive, "0.6.")
 }
 
@@ -63,11 +68,11 @@ async fn every_released_cluster_starts_on_its_archive_and_gives_the_same_answers
     for archive in archives()?.iter().filter(|it| is_whole(it)) {
         let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
         let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
-        let stored = recorded(site).await?;
         assert_starts_whole(site, &stored_cluster(site, &then, &no_source)?, &then).await?;
-        // Whatever `check` finds wrong in the runs, the table or the sums is built again, in a new generation.
-        if has_index_by_account(archive) {
-            assert_eq!(recorded(site).await?.index_generation, stored.index_generation, "the index was discarded");
+        // Whatever `check` finds wrong in the runs, the table or the sums is discarded and built again.
+        // The low half of the index's generation counts the discards since the start.
+        if is_since_0_7(archive) {
+            assert_eq!(recorded(site).await?.index_generation.0 as u32, 0, "the index was discarded");
         }
     }
     Ok(())
@@ -85,11 +90,20 @@ async fn every_earlier_cluster_loses_nothing_if_it_is_killed_at_each_step_of_its
             let running = start_nodes(site, &manifest, 0)?;
             until(path, async || require(count(path) > stored, "nothing is written")).await?;
             running.iter().for_each(|node| node.kill());
-            drop(running);
-            if path == "record" {
-                kill_while_indexing(site, &manifest).await?;
-            }
         }
+        assert_starts_whole(site, &manifest, &then).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_cluster_without_an_index_by_account_loses_nothing_if_it_is_killed_while_it_builds_one() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it) && !is_since_0_7(it)) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        let manifest = stored_cluster(site, &then, &no_source)?;
+        kill_while_indexing(site, &manifest).await?;
         assert_starts_whole(site, &manifest, &then).await?;
     }
     Ok(())
@@ -114,21 +128,45 @@ async fn every_released_archive_restores_its_cluster_with_no_disk_and_no_source(
     let _addresses = lock_addresses()?;
     for archive in archives()?.iter().filter(|it| is_whole(it)) {
         let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
-        let (site, then, dir) = (&turn.site, unpack(&turn.site, archive)?, turn.site.dir.join("restored"));
-        let is_ethereum = !setup::Config::load(&site.dir.join("cluster/n1.toml"))?.signers.is_empty();
-        let endpoints = if is_ethereum { &["--rpc", "--signer"][..] } else { &["--source"] };
-        run(Command::new(&site.binary)
-            .args(["restore", "backup.json", "--archive=cluster/archive"])
-            // It is unpacked away from the place that its backup names.
-            .args(["--accept-older-copy", "--allow-lower-watermark"])
-            .args(layout(&dir))
-            .args(endpoints.iter().flat_map(|&option| [option, &no_source.url]))
-            .current_dir(&site.dir))?;
-        let manifest = Manifest { token: then.token.clone(), ..Manifest::read(&dir)? };
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        // It is unpacked away from the place that its backup names.
+        let options = ["--archive=cluster/archive", "--accept-older-copy", "--allow-lower-watermark"];
+        let manifest = restored(site, &then, &no_source, &options)?;
         let _running = start_nodes(site, &manifest, 0)?;
         assert_as_then(site, &manifest, &then).await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_backup_brings_back_its_registers_of_breaks_with_no_archive() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it) && is_since_0_7(it)) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        let manifest = restored(site, &then, &no_source, &["--accept-loss", "--archive=new-archive"])?;
+        let _running = start_nodes(site, &manifest, 0)?;
+        let listing = then.answers.iter().find(|(question, _)| *question == ["breaks", "list", "nightly"]);
+        let (question, answer) = listing.context("a list of breaks")?;
+        assert_eq!(&without_new_fields(ask(site, &manifest, question).await?, answer), answer);
+        let (name, fetch) = then.evidence.iter().find(|(name, _)| is_attachment(name)).context("an attachment")?;
+        ask(site, &manifest, &[fetch.clone(), vec!["--out=DIR/fetched".into()]].concat()).await?;
+        assert_eq!(fs::read(site.dir.join("fetched"))?, fs::read(site.dir.join("evidence").join(name))?);
+    }
+    Ok(())
+}
+
+fn restored(site: &Site, then: &Stored, no_source: &NoSource, options: &[&str]) -> Result<Manifest> {
+    let is_ethereum = !setup::Config::load(&site.dir.join("cluster/n1.toml"))?.signers.is_empty();
+    let endpoints = if is_ethereum { &["--rpc", "--signer"][..] } else { &["--source"] };
+    let dir = site.dir.join("restored");
+    run(Command::new(&site.binary)
+        .args(["restore", "backup.json"])
+        .args(options)
+        .args(layout(&dir))
+        .args(endpoints.iter().flat_map(|&option| [option, &no_source.url]))
+        .current_dir(&site.dir))?;
+    Ok(Manifest { token: then.token.clone(), ..Manifest::read(&dir)? })
 }
 
 fn stored_cluster(site: &Site, then: &Stored, no_source: &NoSource) -> Result<Manifest> {
@@ -209,7 +247,7 @@ async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) ->
 fn assert_same_breaks(stored: &Path, again: &Path) -> Result<()> {
     for file in files_under(stored) {
         let name = file.strip_prefix(stored)?;
-        if ["breaks", "advice"].iter().any(|part| name.to_string_lossy().contains(part)) {
+        if ["breaks.csv", "advice"].iter().any(|part| name.to_string_lossy().contains(part)) {
             assert_eq!(fs::read_to_string(again.join(name))?, fs::read_to_string(&file)?, "{}", file.display());
         }
     }
@@ -236,7 +274,7 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
         let more = Vec::from_iter(consent.into_iter().chain([format!("--out=DIR/again/{name}")]));
         ask(site, manifest, &[command.clone(), more].concat()).await?;
         let [stored, again] = ["evidence", "again"].map(|folder| site.dir.join(folder).join(name));
-        if name.ends_with(".txt") {
+        if is_attachment(name) {
             assert_eq!(fs::read_to_string(again)?, fs::read_to_string(stored)?);
             continue;
         }
