@@ -42,7 +42,19 @@ Early in that run 60 mirrors stood still for 8 s, which is how long one waits fo
 
 ## What was measured
 
-In the third large run the withheld event was listed after 2.9 s. The changes were not timed apart.
+In the third large run the withheld event was listed after 2.9 s. Without a zone no question went unanswered, but most seconds' p99 was 0.5 to 3 s, where the target is 0.5. The changes were not timed apart.
+
+**The restart took longer than before.** The state had grown to 80 MB, and hosts took up to half of a member's two cores.
+
+| Seconds after the start | Second run | Third run |
+|---|---|---|
+| A generation is founded | 7 | 9 |
+| It has a leader | 9.5 | 14 |
+| A majority has its first state | About 14 | 23 |
+| The other nodes have the ledger | 19 to 21 | 23.5 |
+
+The leader did not resign, and the last step fell from 5 s to about 1. But two followers had almost no idle time from second 9 to 22, and sent 1.7 MB a second while they had nothing to give. That is probably answers and handshakes for the
+waiting nodes, so halving their questions was not enough. What stands in the way is that load, and the sending and decoding of the whole state. A node with no leader should keep one call open to each member, and be told when there is one.
 
 **On one machine they gained nothing.** That was `harness mixed` with nine nodes in three zones on six cores, 4M events and 500 questions a second, beside other work on the same disk. The later build has others' changes too. No question failed.
 
