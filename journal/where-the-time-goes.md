@@ -155,9 +155,9 @@ After the restart W moved again in 28 s. The nodes long reached no leader, and t
 Every disk was then emptied and every source stopped. `restore --accept-missing-blocks` took 34 s, of which 25 are its roll call. Within 41 s of the nodes' start the old W was back and 20 users had been added. Our time limit then ended the load before it had printed, so no answer after the restore was judged.
 Imports, and the fund of a million wallets, were not run.
 
-## What stands in the way
+### What stood in the way
 
-In the order of the seconds that each cost in the second run:
+These are in the order of the seconds that each cost. The logs later showed other causes for [the second and third](backfill-stragglers.md), and for [the fifth](silent-peers.md).
 
 1. **A hot wallet's sums come from one place.** They must be read in order, by few jobs at a time, within a bound on each holder's memory. Or a fund could keep such a wallet apart, as it does a shared one, and use the index's saved sums.
 2. **Phases wait for one another's tails,** for about 320 s after W. The zero address should be merged in pieces, and sums should begin with the runs that are done.
@@ -167,10 +167,93 @@ In the order of the seconds that each cost in the second run:
 
 No larger run can tell more until the first three are fixed.
 
-## The third run: its questions
+## The third run: it finishes, at a third of the target
 
 The first three of those were worked on with scaled-down runs on one machine. That cannot show whether they are gone among a hundred stores, with wallets a hundred times as busy. So the same chain is run on the same machines, with 18 more for the bucket, whose slowest had set the pace:
 
 1. *Does the main job now end, with every fund right, and how many events a second does a core then make?*
 2. *What do the steps that never ran cost?* Those are first pages, the busiest wallets, imports, a fund of a million wallets, and answers after a restore.
 3. *Do a lost zone and a restart still cost answers?*
+
+The build was ea97fd22, again incremental, on 398 counted cores that were at least 3 ms apart. The cluster was held for 33 minutes, which is 250 core-hours.
+
+**The main job ended after 572 s, which is 48,300 events a second for each core, against 150,000.** All 1,201 funds' holdings were right, and so were the count of all events and the sum of all transfers.
+W covered history after 240 s, and the withheld event was listed after 2.9 s. An event took 79 bytes. No node had more than 8.9 GB of memory.
+
+| Seconds | What the cluster did | Nodes at work |
+|---|---|---|
+| 0 to 240 | Ranges, first runs and most merges. Half of the nodes had stored their last range at 228 s, and 90% at 234 s | All |
+| 240 to 290 | The last first runs, and the merges that were under way | 95, falling to 5 |
+| 290 to 320 | One node's last six shards, and the runs that two others owed | 1 to 3 |
+| 320 to 340 | The last large merge | About 40 |
+| 340 to 452 | Two segments and nine shards, which had fallen to those two nodes | 1 to 3 |
+| 452 to 517 | Funds' sums, the busiest funds' too | 95, falling to 5 |
+| 517 to 545 | The last job of sums | 1 |
+| 545 to 572 | The closing answers, and the last copies | |
+
+**So for 170 of the 572 s, three nodes at most had work.** One of the two slow nodes had logged since the second minute that the leader "did not confirm in time". It received up to 160 MB/s while it committed little.
+We suspect its mirror of the ledger, and did not find the cause. Other workers now [stand in for such a node](backfill-stragglers.md#the-third-run), which has not run between machines.
+The killed leader may be connected with it. It was back in second 80, but heard nothing of the new term until it got a snapshot in second 226, and was listed as a node that exits soon after each start.
+
+| Machines | Computing | Tunnels | Taken by the host | Idle |
+|---|---|---|---|---|
+| Nodes, until 90% had stored their ranges | 37% | 29% | 13% | 21% |
+| The bucket, until then | 26% | 24% | 11% | 37% |
+| Nodes, from then until 541 s | 20% | 15% | 9% | 56% |
+
+| A range's stage | Median | Slowest 1% | Worst |
+|---|---|---|---|
+| Asking for a lease | 28 ms | 8.4 s | 11 s |
+| Fetching and sealing | 3.3 s | 9.8 s | 27 s |
+| Writing copies | 2.7 s | 15.6 s | 31 s |
+| Committing | 30 ms | 8.0 s | 69 s |
+
+No worker stood still behind the bucket this time, and the worst write fell from 100 s to 31 s. But calls to the ledger took 8% of the ranges' time, in waits of about 8 s. That is how long a mirror waits for its relay, so the cycle of mirrors was not the only cause of those.
+
+### Questions
+
+The oracle first checked the whole holdings of every fund and of the 16 busiest wallets at two blocks, and learnt their first pages from them. `harness mixed` then asked 2,000 questions a second for 30 s, **at those two blocks only**, beside scans. All 59,947 were answered, and rightly.
+
+| Question | Median | p99 | Of the typical one, in ms |
+|---|---|---|---|
+| A fund's first page | 36 ms | 348 ms | 4 computing, 10 for two rounds of holders, 9 for the view, 4 for the log, 7 to and from the client |
+| Another wallet, the busiest included | 26 ms | 318 ms | 2 computing, 7 for one round, 7 for the view, 4 for the log, 6 for the client |
+| A transaction | 27 ms | 295 ms | |
+| A statement | 29 ms | 312 ms | |
+| 100 movements | 58 ms | 432 ms | 32 for holders |
+
+The slowest 1% were slow in every part at once, the way to the client too. That suggests pauses of whole machines and new connections more than any one queue, but it was not shown. Most of the last ten seconds had a p99 of 120 to 200 ms.
+
+`harness onboarding` then added 300 imports, an ABI and a fund of a million wallets. **We ended it after 280 s, which lost its figures for the imports, and the giant's answer was never judged.** By the cluster's status and logs:
+
+- The ABI took about 175 s to take over, and the giant's sums began only when the runs that it had disturbed were whole again.
+- Its three jobs then read for 129 s, and all ended within 40 ms of each other. So they had waited for one thing, which we did not find.
+- Its first page was answered about 290 s after the import, against 60 s.
+
+### A zone lost, a restart and a restore
+
+The same load went to two zones. The third was cut off in seconds 15 to 19, and its processes were killed in second 36. The others were killed in second 58, and started about 4 s later.
+
+| Seconds | Median | p99 | Unanswered | Worst lag |
+|---|---|---|---|---|
+| 0 to 16, healthy | 29 to 81 ms | 0.18 to 0.41 s | None | 0.12 s |
+| 17 to 50, without the zone | 53 to 297 ms | 0.5 to 3.2 s | **None of about 68,000** | 0.49 s |
+| 51 to 56 | 98 to 122 ms | | 54, which the kill probably cut short | 0.24 s |
+| 58 to 87, the restart | | | Most | 46 s |
+
+**The restart is no better.** The nodes [had the ledger after 23.5 s](silent-peers.md), and W moved after 28 s. The client again ran out of its 20,000 sockets, a limit that could not be raised, so the time until every kind was served is not known.
+
+Every disk was then emptied and every source stopped. `restore` took 52 s, while the other machines were packing their logs. The first fund was answered 31 s after the nodes' start, at the old W.
+**But the cluster was not serving well three minutes later.** Beside the requests for all funds' whole holdings, which had not ended, 186 of 1,006 questions at 100 a second took over 10 s. The others were right. The stores were still fetching 45,000 files from the bucket.
+
+## Why 30B and 100B were not run
+
+A longer run was to show whether costs stay flat, once 11B met its targets. It meets only those for lag, for the withheld event and for answers without a zone. A run of 30B would take about 430 machines and 400 core-hours, and would mostly time the same tails again.
+An oracle for 30B events was made in case, in 255 CPU-minutes. That is 510 ns an event, as at 11B.
+
+## What stands in the way
+
+1. **Tails.** With every core at work throughout, the nodes' and the bucket's busy time would fit in about 300 s. Sums wait for the last shard and the last segment, because they would otherwise seek each wallet in too many runs.
+2. **Bytes.** Even 300 s is 92,000 events a second for each core. The nodes sent 314 bytes an event and the bucket took 125, against the limit's 132 and 66, since first runs are stored in full and then merged. They would have to go straight to their owners, and stay out of the bucket.
+3. **Mirrors that fall behind.** That would explain the waits of 8 s and the two slow nodes. It needs a trace of one mirror's relays, which the logs lack.
+4. **The refill after a restore competes with questions** for a bucket that both need.

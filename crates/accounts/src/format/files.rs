@@ -290,7 +290,7 @@ impl Shard<'_> {
                         (true, true) => (Piece::List(list.block), list.bytes()),
                         (true, false) => select::of_list(list, want.span)?,
                     };
-                    slices.extend((!piece.1.is_empty()).then(|| (nth, piece)));
+                    slices.extend((!piece.1.is_empty()).then_some((nth, piece)));
                 }
             }
         }
