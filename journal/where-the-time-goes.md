@@ -193,7 +193,7 @@ W covered history after 240 s, and the withheld event was listed after 2.9 s. An
 
 **So for 170 of the 572 s, three nodes at most had work.** One of the two slow nodes had logged since the second minute that the leader "did not confirm in time". It received up to 160 MB/s while it committed little.
 We suspect its mirror of the ledger, and did not find the cause. Other workers now [stand in for such a node](backfill-stragglers.md#the-third-run), which has not run between machines.
-The killed leader may be connected with it. It was back in second 80, but heard nothing of the new term until it got a snapshot in second 226, and was listed as a node that exits soon after each start.
+The killed leader may be connected with it. It was back in second 80, but heard nothing of the new term until it got a snapshot in second 226, and was listed as a node that exits soon after each start. The logs of the first two runs show no snapshot for it at all.
 
 | Machines | Computing | Tunnels | Taken by the host | Idle |
 |---|---|---|---|---|
