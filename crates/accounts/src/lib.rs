@@ -21,4 +21,4 @@ pub use leg::{Leg, Role, Total, each_leg};
 pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, patience};
 pub use runs::Config as UpkeepConfig;
 pub use token_range::TokenRange;
-pub use upkeep::{Upkeep, backlog, roomy_upkeep_config, unindexed_events, upkeep_config};
+pub use upkeep::{Upkeep, backlog, is_merged, roomy_upkeep_config, unindexed_events, upkeep_config};

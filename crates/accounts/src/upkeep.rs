@@ -72,6 +72,11 @@ pub fn backlog(view: &State) -> u64 {
     runs::backlog::<Upkeep>(view, &MERGES)
 }
 
+/// See [`runs::is_merged`].
+pub fn is_merged(view: &State) -> bool {
+    runs::is_merged::<Upkeep>(view, &MERGES)
+}
+
 /// See [`runs::unindexed_events`].
 pub fn unindexed_events(view: &State) -> u64 {
     runs::unindexed_events::<Upkeep>(view)

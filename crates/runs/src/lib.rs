@@ -12,7 +12,7 @@ mod spans;
 
 pub use error::Error;
 pub use intake::Offer;
-pub use schedule::{MergePolicy, backlog, holes, unindexed_events};
+pub use schedule::{MergePolicy, backlog, holes, is_merged, unindexed_events};
 pub use spans::{Spans, overlap};
 pub use store::owner_bits;
 

@@ -98,6 +98,13 @@ pub fn backlog<I: Index>(view: &State, policy: &MergePolicy) -> u64 {
     holes::<I>(view) + shards.sum::<u64>()
 }
 
+/// Whether no merge is due or begun, however small.
+pub fn is_merged<I: Index>(view: &State, policy: &MergePolicy) -> bool {
+    let is_merged =
+        |family| I::runs(view, family).merges.is_empty() && next_merge::<I>(view, family, 0, policy).is_none();
+    I::families(view).into_iter().all(|(family, _)| is_merged(family))
+}
+
 /// The settled segments that lack a run, counted once for each family.
 pub fn holes<I: Index>(view: &State) -> u64 {
     I::families(view).into_iter().flat_map(|(family, end)| owed::<I>(view, family, end)).count() as u64

@@ -514,12 +514,16 @@ impl World {
                 || view.families().into_iter().any(has_hole)
                 || !self.nodes[0].sums().is_idle()
         };
-        let indexed = async {
-            while is_owed(self.view()) {
+        self.until("the indexes catch up", |view| !is_owed(view)).await;
+    }
+
+    pub async fn until(&self, what: &str, holds: impl Fn(View) -> bool) {
+        let waiting = async {
+            while !holds(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(Duration::from_secs(120), indexed).await.expect("the indexes catch up");
+        tokio::time::timeout(Duration::from_secs(120), waiting).await.expect(what);
     }
 }
 
