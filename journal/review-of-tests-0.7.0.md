@@ -1,6 +1,6 @@
 # A review of the tests of 0.7.0
 
-A reviewer who had written none of them, a model, read every test that was added or changed from 8e9c52ce to a5326612, the patches of the independent scripts, and the product's changes beside them.
+A reviewer who had written none of them, a model, read every test that was added or changed from 8e9c52ce to c7da2ef2, the patches of the independent scripts, and the product's changes beside them.
 It only read: it built nothing and ran no test or script. It found no loss, no wrong answer and no broken invariant. Every patch in `mutations/` applies.
 
 ## The patches
@@ -34,6 +34,9 @@ No other changed test is looser, and none was found that depends on time, a race
 
 Older tests were searched for what the new hedges and schedules could move. Those that count reads wait an hour before they hedge, those of the store's packs have slack that the hedge of uploads includes,
 and the tests of a slowed endpoint assert only a least time. The end-to-end tests were searched for counts of packs, and not read whole.
+
+That search missed a race which a full run then showed. A test of the holdings model noted the runs once no work was owed, but small merges are never owed, and one ended before its second look.
+It now waits for those too, and is as strict. A second reading found the same race in `an_added_abi_lowers…` and `a_quiet_wallet_costs_a_few_reads`, which need the same wait.
 
 ## The invariants
 
