@@ -36,7 +36,7 @@ Older tests were searched for what the new hedges and schedules could move. Thos
 and the tests of a slowed endpoint assert only a least time. The end-to-end tests were searched for counts of packs, and not read whole.
 
 That search missed a race which a full run then showed. A test of the holdings model noted the runs once no work was owed, but small merges are never owed, and one ended before its second look.
-It now waits for those too, and is as strict. A second reading found the same race in `an_added_abi_lowers…` and `a_quiet_wallet_costs_a_few_reads`, which need the same wait.
+It now waits for those too, and is as strict. A second reading found the same race in `an_added_abi_lowers…` and `a_quiet_wallet_costs_a_few_reads`, which now have the same wait.
 
 ## The invariants
 

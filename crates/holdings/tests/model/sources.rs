@@ -185,7 +185,6 @@ async fn balances_need_no_events_for_any_wallet_or_for_a_fund_that_is_new_or_rep
     trial.import(&FUNDS[..2]);
     trial.world.backfill(HISTORY / 64).await;
     trial.world.until_indexed().await;
-    trial.world.until("the runs are merged", |view| accounts::is_merged(&view)).await;
     let runs = trial.world.view().accounts.clone();
     trial.import(&FUNDS[1..3]);
 

@@ -511,19 +511,17 @@ impl World {
             };
             !is_located
                 || accounts::backlog(&view) > 0
+                // A small merge is never owed, but its reads would be counted.
+                || (self.layout == Layout::Patient && !accounts::is_merged(&view))
                 || view.families().into_iter().any(has_hole)
                 || !self.nodes[0].sums().is_idle()
         };
-        self.until("the indexes catch up", |view| !is_owed(view)).await;
-    }
-
-    pub async fn until(&self, what: &str, holds: impl Fn(View) -> bool) {
-        let waiting = async {
-            while !holds(self.view()) {
+        let indexed = async {
+            while is_owed(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(Duration::from_secs(120), waiting).await.expect(what);
+        tokio::time::timeout(Duration::from_secs(120), indexed).await.expect("the indexes catch up");
     }
 }
 
