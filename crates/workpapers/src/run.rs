@@ -195,10 +195,12 @@ impl Reader<'_> {
                 outcomes.extend(known.found_as(finding, is_moved(&known)).map(|it| (known.id, it)))
             });
             for known in &group.known {
-                // Under another date or wallet it is another subject, and a new policy may have set that aside.
-                let (finding, is_other_policy) = (known.finding(), known.finder().policy != terms.policy);
+                // Under another date or wallet it is another subject, which a new policy may have set aside. So may the same
+                // policy, if it was a break only together with others.
+                let (finding, finder) = (known.finding(), known.finder());
+                let may_be_small = finder.policy != terms.policy || finder.is_material_in_aggregate;
                 let has_company = assets_set_aside.get(&finding.fund).is_some_and(|it| it.contains(&finding.asset()));
-                if (is_other_policy && has_company) || is_vague(finding) {
+                if (may_be_small && has_company) || is_vague(finding) {
                     terms.breaks_set_aside.insert(known.id);
                 }
                 outcomes.extend(known.not_found(&terms).map(|it| (known.id, it)));

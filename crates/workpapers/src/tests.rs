@@ -416,6 +416,17 @@ fn a_row_that_moves_to_another_date_is_not_cleared_by_a_new_policy_that_sets_it_
 }
 
 #[test]
+fn a_small_row_that_was_a_break_only_with_others_is_not_cleared_by_another_date() {
+    for (is_material_in_aggregate, state) in [(true, "SetAside"), (false, "Cleared")] {
+        let (mut firm, usual) = (Firm::default(), || terms(Compared::Transactions, &["oak"], 1));
+        firm.close("FY", basis(0, 1));
+        firm.save_as(Terms { is_material_in_aggregate, ..usual() }, &[booked("05-01", 2, 9)], &[]);
+        firm.save_as(Terms { books_sha256: B256::repeat_byte(7), ..usual() }, &[], &[booked("05-02", 2, 9)]);
+        assert_eq!(firm.package("FY"), format!("B-1 9 {state}"));
+    }
+}
+
+#[test]
 fn a_row_in_the_wrong_period_loses_its_sign_off_if_its_date_changes() {
     let late =
         |ms, line| Finding { kind: "wrong_period".into(), booked_ms: Some(ms), block: Some(12), ..booked("", line, 5) };

@@ -422,12 +422,14 @@ async fn books_that_leave_out_a_wallet_or_a_hash_clear_no_break_that_it_showed()
 
     let moved = ann.json(0, "statement Elm --movements --at 1000").await?["movements"][0].take();
     let [time, hash] = ["time", "tx_hash"].map(|it| moved[it].as_str().unwrap_or_default());
-    for (hash, status, expected) in [
-        (&*format!("{:#066x}", 7), 1, "B-3 -300 open, B-4 300 open"),
-        ("", 0, "B-3 -300 cleared, B-4 300 set_aside"),
-        (hash, 0, "B-3 -300 cleared, B-4 300 cleared"),
+    for (amounts, hash, status, expected) in [
+        (&[300][..], &*format!("{:#066x}", 7), 1, "B-3 -300 open, B-4 300 open"),
+        (&[100, 200], "", 0, "B-3 -300 cleared, B-4 300 set_aside"),
+        (&[300], "", 0, "B-3 -300 cleared, B-4 300 set_aside"),
+        (&[300], hash, 0, "B-3 -300 cleared, B-4 300 cleared"),
     ] {
-        site.write("moves.csv", &format!("fund,date,token,amount,tx_hash\nElm,{time},{cash},300,{hash}"))?;
+        let rows = String::from_iter(amounts.iter().map(|amount| format!("\nElm,{time},{cash},{amount},{hash}")));
+        site.write("moves.csv", &format!("fund,date,token,amount,tx_hash{rows}"))?;
         ann.run(status, "reconcile --transactions moves.csv --unit base --period Q1 --save r").await?;
         assert_eq!(ann.package("Elm", "Q1").await?, expected);
     }

@@ -94,27 +94,11 @@ pub struct Matching<'a> {
     pub zone: &'a str,
 }
 
-/// The rows of transactions that have no hash, by fund, asset and amount.
-#[derive(Default)]
-struct Hashless<'a>(BTreeMap<&'a str, Vec<&'a transactions::Entry>>);
-
 impl<'a> Matching<'a> {
-    fn without_hash(self) -> Hashless<'a> {
-        let of_fund = |(fund, rows): (&'a String, &'a Vec<transactions::Entry>)| {
-            let mut rows = Vec::from_iter(rows.iter().filter(|row| row.tx_hash.is_none()));
-            rows.sort_unstable_by_key(|&row| (row.asset, &row.amount.0));
-            (fund.as_str(), rows)
-        };
-        Hashless(self.question.entries.iter().map(of_fund).collect())
-    }
-}
-
-impl Hashless<'_> {
-    /// Whether one may be a row of this break. If that had several, only their sum is known, so any amount will do.
-    fn may_have(&self, finding: &Finding) -> bool {
-        let (asset, amount) = (finding.asset(), (finding.lines.len() == 1).then_some(&finding.books.0));
-        let order = |row: &&transactions::Entry| (row.asset, amount.and(Some(&row.amount.0))).cmp(&(asset, amount));
-        self.0.get(&*finding.fund).is_some_and(|rows| rows.binary_search_by(order).is_ok())
+    /// Each fund's assets that have a row with no hash. Such a row may be any earlier one, or the total of several.
+    fn without_hash(self) -> BTreeSet<(&'a str, Asset)> {
+        let rows = self.question.entries.iter().flat_map(|(fund, rows)| rows.iter().map(move |row| (fund, row)));
+        rows.filter(|(_, row)| row.tx_hash.is_none()).map(|(fund, row)| (fund.as_str(), row.asset)).collect()
     }
 }
 
@@ -183,7 +167,8 @@ impl Saving {
                 None => named_wallets.is_none_or(|named| !named.has(&it.fund)),
             };
             let is_vague = |it: &Finding| {
-                (it.wallet.is_some() && lacks_wallet(it)) || (it.hash_is_booked && hashless.may_have(it))
+                (it.wallet.is_some() && lacks_wallet(it))
+                    || (it.hash_is_booked && hashless.contains(&(&*it.fund, it.asset())))
             };
             reader.save(terms, findings, set_aside, is_vague)
         };
