@@ -76,6 +76,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Running balances were wrong if the stored sums lacked earlier blocks. No release had it | Fixed | [running-balances-over-a-hole-in-the-sums](bugs/running-balances-over-a-hole-in-the-sums.md) | `running_balances_have_what_a_wallet_brings_from_blocks_that_the_stored_sums_lack` |
 | Nothing ties one year to the next | Fixed | [nothing-tied-one-year-to-the-next](bugs/nothing-tied-one-year-to-the-next.md) | `a_package_and_verify_show_each_opening_that_is_not_the_last_closing` |
 | Other runs changed a package's breaks. No release had it | Fixed | [register-of-breaks](register-of-breaks.md#whose-standing-it-is) | `nothing_that_is_done_elsewhere_changes_a_package` |
+| Saving a closed period again clears, in the register alone, a break that a newer fund list found. No release had it | A known issue | [independent-check-of-0.7.0-last-fixes](independent-check-of-0.7.0-last-fixes.md) | None |
 | Books that said less cleared a break. No release had it | Fixed | [vaguer-books-clear-a-break](bugs/vaguer-books-clear-a-break.md) | `books_that_leave_out_a_wallet_or_a_hash_clear_no_break_that_it_showed` |
 | A row that was moved to another date kept its approval. No release had it | Fixed | [redated-row-keeps-its-approval](bugs/redated-row-keeps-its-approval.md) | `a_row_in_the_wrong_period_loses_its_sign_off_if_its_date_changes` |
 | A package did not warn of lost entries, or of what was set aside. No release had it | Fixed | [package-is-silent-on-what-it-lacks](bugs/package-is-silent-on-what-it-lacks.md) | `a_backup_alone_has_every_entry_and_file` |
