@@ -12,6 +12,9 @@ They ran on a release build of c7da2ef2, from a fresh clone. Only the two fixes 
 
 On that build the README's demo, `certify` and `verify` worked. An install from a git URL, a local one, gave 0.7.0 at 39294818, and [the audit's scripts](independent-check-of-0.7.0-audit.md) were all kept on it.
 
+The recorded load ran on that install too, and **one of its two runs raised an alarm.** A PostgreSQL statement got `57P01`, about 5 s after its node had been sent SIGTERM. That is [what a stopping node says](../docs/internals/stopping.md),
+and the checker knows only `57P03` as a refusal. It was not changed or run again. Nothing else was raised in 39,586 requests.
+
 ## The fixes that only their authors had tried
 
 A new tester, a model, read them and tried the register of breaks. **It was the fifth test in a row to get a break wrongly shown as cleared.** Each find showed twice, and not without its trigger.
