@@ -51,3 +51,12 @@ Each ran once, at c7da2ef2. `harness onboarding` missed all three of its targets
 
 `harness mixed` at 3,000 questions a second was overloaded. The median was 154 ms, and 1,957 of 89,545 questions got no answer, 1,756 of them movements. [An earlier commit](serving-under-load.md) had had a p99 of 88 ms.
 The cores waited 90 s for their host in that round, against under 2 s in the others. So it may be the host. It may also be [the new hedge of slow look-ups](silent-peers.md), which would add reads to a disk that is already behind.
+
+To tell those apart, the same load then ran for 20 s on the commits before and after that hedge, in turn, with seed 64301. The host was busy again, and the cores waited 44 to 68 s in each run.
+
+| | 8e9c52ce | 39294818 |
+|---|---|---|
+| Questions with no answer | 0, 2 and 9% | 57, 53 and 5% |
+| CPU-ms for each question | 6.3, 7.5, 7.8 | 7.9, 7.9, 8.0 |
+
+**Both were past their capacity, but 0.7.0 collapsed in two runs of three, so it is probably a regression.** The commits differ in more than the hedge. The next step is the same runs with only `may_be_outrun` turned off.
