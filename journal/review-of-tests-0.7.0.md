@@ -45,3 +45,8 @@ The member answers only if its own generation wrote the last entry, and the mirr
 
 **A hedged upload reuses no name, and its pack is not collected early.** Further attempts set bits of the sequence number that no lease reaches, and keep the lease's epoch.
 So the ledger can list such a pack for as long as the lease lives, and only the collector deletes it, afterwards. A pack that lost is never listed, and the next listing of the archive finds it.
+
+## Two failures after the review
+
+The fourth full run failed two tests that the first three had passed. `backfill_waits_for_memory_rather_than_read_its_legs_again…` never got under five runs. That count may depend on the order of merges, or a merge may have stalled, and the test is unchanged.
+`entries_outlive_the_archive_and_then_every_disk` was refused its restore, probably because it killed its cluster before the archive had the end of its mending. It now makes a change first, as the other tests of mending do. Nobody else has reviewed that.

@@ -128,6 +128,8 @@ async fn entries_outlive_the_archive_and_then_every_disk(it: Archived) -> Result
         require(cli(it.admin(), &["status"]).await?["archive"]["lacks_query_log"] == false, "it is being put back")
     };
     until("the archive to be mended", is_mended).await?;
+    // A change is acknowledged only once the archive has all before it, and so the end of the mending too.
+    cli(it.admin(), &["users", "add", "after-mending"]).await?;
     assert_restored(&it, &shown).await
 }
 
