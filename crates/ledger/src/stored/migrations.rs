@@ -1,7 +1,7 @@
-//! How the ledgers of 0.3.0 to 0.6.0 differ from this version's.
+//! How the ledgers of 0.3.0 to 0.7.0 differ from this version's.
 //!
 //! Their types have only been extended, so their bytes are read as the live ones:
-//! - An enum gets new variants at its end, and a struct gets a field only through [`added_since_0_6`]. The fields that
+//! - An enum gets new variants at its end, and a struct gets a field only through [`added_since_0_7`]. The fields that
 //!   [`State`] and [`Genesis`] got before then are listed here instead.
 //! - No earlier request may change a new field, since members replay an old log from different snapshots.
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
@@ -25,6 +25,7 @@ pub(crate) enum Rules {
     V0_4,
     V0_5,
     V0_6,
+    V0_7,
     #[default]
     Current,
 }
@@ -95,10 +96,15 @@ pub fn added_since_0_5<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>
 }
 
 /// The same for a field that 0.6.0 did not have.
-///
-/// The unit tests write earlier formats, so a field that they reach also needs `stored::tests::unless_released`.
 pub fn added_since_0_6<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
     if READS.get() <= Rules::V0_6 { Ok(T::default()) } else { T::deserialize(input) }
+}
+
+/// The same for a field that 0.7.0 did not have.
+///
+/// The unit tests write earlier formats, so a field that they reach also needs `stored::tests::unless_released`.
+pub fn added_since_0_7<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    if READS.get() <= Rules::V0_7 { Ok(T::default()) } else { T::deserialize(input) }
 }
 
 impl Rules {
@@ -116,7 +122,7 @@ impl Rules {
             Self::V0_3 => self.decode_with(bytes, added_to_state()),
             Self::V0_4 => self.decode_with(bytes, added_to_state_since_0_4()),
             Self::V0_5 => self.decode_with(bytes, added_to_state_since_0_5()),
-            Self::V0_6 => self.decode_with(bytes, ()),
+            Self::V0_6 | Self::V0_7 => self.decode_with(bytes, ()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }
@@ -127,7 +133,7 @@ impl Rules {
             Self::V0_3 => self.decode_with(bytes, added_to_genesis()),
             Self::V0_4 => self.decode_with(bytes, added_to_genesis_since_0_4()),
             Self::V0_5 => self.decode_with(bytes, added_to_genesis_since_0_5()),
-            Self::V0_6 => self.decode_with(bytes, ()),
+            Self::V0_6 | Self::V0_7 => self.decode_with(bytes, ()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }

@@ -16,7 +16,7 @@ mod released;
 pub(crate) mod tests;
 
 pub(crate) use migrations::{Rules, added_since_0_4};
-pub use migrations::{added_since_0_5, added_since_0_6};
+pub use migrations::{added_since_0_5, added_since_0_6, added_since_0_7};
 
 use crate::{Command, Genesis, IndexGeneration, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -27,7 +27,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 const MARK: [u8; 3] = [0x80, 0x00, 0x7f];
 
 /// The layout of [`State`] and [`Request`], and the effect of each command. After a release, a change needs a new one.
-const FORMAT: u8 = 7;
+const FORMAT: u8 = 8;
+const FORMAT_OF_0_7: u8 = 7;
 const FORMAT_OF_0_6: u8 = 6;
 const FORMAT_OF_0_5: u8 = 5;
 const FORMAT_OF_0_4: u8 = 4;
@@ -67,6 +68,7 @@ pub fn recorded(request: &[u8]) -> Option<Mark> {
 fn current_part(bytes: &[u8]) -> Result<Option<(Rules, &[u8])>, FormatError> {
     match bytes.strip_prefix(&MARK) {
         Some([FORMAT, rest @ ..]) => Ok(Some((Rules::Current, rest))),
+        Some([FORMAT_OF_0_7, rest @ ..]) => Ok(Some((Rules::V0_7, rest))),
         Some([FORMAT_OF_0_6, rest @ ..]) => Ok(Some((Rules::V0_6, rest))),
         Some([FORMAT_OF_0_5, rest @ ..]) => Ok(Some((Rules::V0_5, rest))),
         Some([FORMAT_OF_0_4, rest @ ..]) => Ok(Some((Rules::V0_4, rest))),
