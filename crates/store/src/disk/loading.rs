@@ -5,8 +5,11 @@
 //!
 //! But once the device's queue is full, the kernel blocks whoever starts another, and every sync waits behind them all. So
 //! tasks start only a few by themselves. The thread starts the rest in batches, in which tasks take turns.
+//!
+//! One read that is stuck must not hold up all others, and a slow device must not be given more to do. So while a batch is
+//! late, a few loads at a time may pass it. They ask the device for nothing that their batch would not.
 
-use super::{cached, open::OpenCopy};
+use super::{admitted, cached, open::OpenCopy};
 use crate::threads::is_background;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::collections::VecDeque;
@@ -15,18 +18,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, ops::Range};
-use tokio::{sync::oneshot, task, time::timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::{task, time::sleep};
 
 /// A longer read is not waited for here, where it would hold up the small ones.
 pub(super) const MOST_BYTES: u64 = 128 << 10;
 
-/// The reads that tasks may have started by themselves, and those of one batch.
+/// The reads that tasks may have started by themselves, those of one batch, and those that may pass it.
 const DEPTH: usize = 16;
 
 /// In a batch, a read counts once more for each so many bytes.
 const BYTES_PER_READ: u64 = 16 << 10;
 
-/// If no batch ends in this time, a read gets a thread of its own, in case it waits behind one that is stuck.
+/// If no batch ends in this time, the one under way is late.
 const PATIENCE: Duration = Duration::from_millis(50);
 
 /// For how long bulk work gives way after a look-up has needed the device.
@@ -38,7 +42,17 @@ pub(super) const BULK_BYTES: u64 = 256 << 10;
 /// How long one of those waits for the others, which may be stuck.
 const BULK_PATIENCE: Duration = Duration::from_millis(200);
 
+/// What the queue asks of a device.
+pub(super) trait Loadable: Clone + Send + 'static {
+    fn bytes(&self) -> u64;
+    /// Does not wait for the device.
+    fn start(&self);
+    /// An error is left to the read that follows.
+    fn wait(&self);
+}
+
 /// Bytes that are wanted in the page cache.
+#[derive(Clone)]
 pub(super) struct Load {
     pub copy: Arc<OpenCopy>,
     pub range: Range<u64>,
@@ -48,7 +62,7 @@ pub(super) struct Load {
     pub is_started: bool,
 }
 
-type Waiter = (Load, oneshot::Sender<()>);
+type Waiter<L> = (L, oneshot::Sender<()>);
 
 /// The loads of each task in their order, and the tasks in theirs. All background work counts as one task.
 struct Queue<K, T>(VecDeque<(K, VecDeque<T>)>);
@@ -74,16 +88,17 @@ impl<K: PartialEq, T> Queue<K, T> {
     }
 }
 
-struct Shared {
+struct Shared<L> {
     /// `None` once the thread is to end.
-    queue: Mutex<Option<Queue<Option<task::Id>, Waiter>>>,
+    queue: Mutex<Option<Queue<Option<task::Id>, Waiter<L>>>>,
     changed: Condvar,
     batches: AtomicU64,
 }
 
 /// Its thread ends when it is dropped.
-pub(super) struct Loads {
-    shared: Arc<Shared>,
+pub(super) struct Loads<L = Load> {
+    shared: Arc<Shared<L>>,
+    passing: Arc<Semaphore>,
     /// The reads that have a [`Miss`].
     misses: AtomicUsize,
     /// When a look-up last needed the device.
@@ -92,15 +107,16 @@ pub(super) struct Loads {
 }
 
 /// Counts as a read that waits for the device, until it is dropped.
-pub(super) struct Miss<'a>(&'a Loads);
+pub(super) struct Miss<'a>(&'a AtomicUsize);
 
-impl Loads {
+impl<L: Loadable> Loads<L> {
     pub fn start() -> io::Result<Self> {
         let queue = Mutex::new(Some(Queue(VecDeque::new())));
         let shared = Arc::new(Shared { queue, changed: Condvar::new(), batches: 0.into() });
         let own = shared.clone();
         std::thread::Builder::new().name("loads".into()).spawn(move || own.run())?;
-        Ok(Self { shared, misses: 0.into(), needed: Mutex::default(), bulk: Mutex::default() })
+        let passing = Semaphore::new(DEPTH).into();
+        Ok(Self { shared, passing, misses: 0.into(), needed: Mutex::default(), bulk: Mutex::default() })
     }
 
     /// Whether look-ups are using the device.
@@ -118,7 +134,7 @@ impl Loads {
             *self.needed.lock() = Some(Instant::now());
         }
         self.misses.fetch_add(1, Relaxed);
-        Miss(self)
+        Miss(&self.misses)
     }
 
     /// Blocks until the caller may read or write [`BULK_BYTES`].
@@ -127,24 +143,44 @@ impl Loads {
     }
 
     /// Whether the bytes are now likely to be cached.
-    pub async fn wait(&self, load: Load) -> bool {
-        if load.range.end - load.range.start > MOST_BYTES {
+    pub async fn wait(&self, load: L) -> bool {
+        if load.bytes() > MOST_BYTES {
             return false;
         }
-        let ((done, mut loaded), task) = (oneshot::channel(), task::try_id().filter(|_| !is_background()));
-        self.shared.queue.lock().as_mut().expect("only dropping ends it").push(task, (load, done));
+        let ((done, loaded), task) = (oneshot::channel(), task::try_id().filter(|_| !is_background()));
+        self.shared.queue.lock().as_mut().expect("only dropping ends it").push(task, (load.clone(), done));
         self.shared.changed.notify_one();
+        let place = tokio::select! {
+            biased;
+            _ = loaded => return true,
+            place = self.place_beside_late_batch() => place,
+        };
+        // The thread keeps the place, since it goes on if this task is dropped.
+        admitted(None, move || {
+            let _place = place;
+            load.start();
+            load.wait();
+        })
+        .await;
+        true
+    }
+
+    async fn place_beside_late_batch(&self) -> OwnedSemaphorePermit {
         loop {
             let batches = self.shared.batches.load(Relaxed);
-            match timeout(PATIENCE, &mut loaded).await {
-                Err(_) if self.shared.batches.load(Relaxed) != batches => {}
-                loaded => return loaded.is_ok(),
+            let is_late = || self.shared.batches.load(Relaxed) == batches;
+            sleep(PATIENCE).await;
+            if is_late() {
+                let place = self.passing.clone().acquire_owned().await.expect("it is never closed");
+                if is_late() {
+                    return place;
+                }
             }
         }
     }
 }
 
-impl Drop for Loads {
+impl<L> Drop for Loads<L> {
     fn drop(&mut self) {
         self.shared.queue.lock().take();
         self.shared.changed.notify_one();
@@ -153,33 +189,39 @@ impl Drop for Loads {
 
 impl Drop for Miss<'_> {
     fn drop(&mut self) {
-        self.0.misses.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
-impl Shared {
+impl<L: Loadable> Shared<L> {
     fn run(&self) {
         while let Some(mut batch) = self.next_batch() {
             batch.retain(|(_, task)| !task.is_closed());
-            let unstarted = batch.iter().filter(|(load, _)| !load.is_started);
-            unstarted.for_each(|(load, _)| cached::start_loading(&load.copy.file, &load.range));
+            batch.iter().for_each(|(load, _)| load.start());
             batch.iter().rev().for_each(|(load, _)| load.wait());
             self.batches.fetch_add(1, Relaxed);
             batch.into_iter().for_each(|(_, task)| _ = task.send(()));
         }
     }
 
-    fn next_batch(&self) -> Option<Vec<Waiter>> {
+    fn next_batch(&self) -> Option<Vec<Waiter<L>>> {
         let mut queue = self.queue.lock();
         self.changed.wait_while(&mut queue, |queue| queue.as_ref().is_some_and(|queue| queue.0.is_empty()));
-        Some(
-            queue.as_mut()?.next_batch(|(load, _)| 1 + ((load.range.end - load.range.start) / BYTES_PER_READ) as usize),
-        )
+        Some(queue.as_mut()?.next_batch(|(load, _)| 1 + (load.bytes() / BYTES_PER_READ) as usize))
     }
 }
 
-impl Load {
-    /// An error is left to the read that follows.
+impl Loadable for Load {
+    fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    fn start(&self) {
+        if !self.is_started {
+            cached::start_loading(&self.copy.file, &self.range);
+        }
+    }
+
     fn wait(&self) {
         let sums = self.copy.sums.as_ref().zip(self.sums.as_ref());
         for (file, range) in [(&self.copy.file, &self.range)].into_iter().chain(sums) {
@@ -194,6 +236,54 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::future::join_all;
+    use parking_lot::RwLock;
+    use tokio::time::timeout;
+
+    /// A read that takes as long as its gate is locked.
+    #[derive(Clone, Default)]
+    struct Gated {
+        gate: Arc<RwLock<()>>,
+        started: Arc<AtomicUsize>,
+    }
+
+    impl Loadable for Gated {
+        fn bytes(&self) -> u64 {
+            1
+        }
+
+        fn start(&self) {
+            self.started.fetch_add(1, Relaxed);
+        }
+
+        fn wait(&self) {
+            drop(self.gate.read());
+        }
+    }
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock)]
+    async fn a_slow_device_keeps_its_queue_and_is_given_only_a_few_reads_at_once() {
+        let (loads, read) = (Loads::start().unwrap(), Gated::default());
+        let slow = read.gate.write();
+        let mut all = std::pin::pin!(join_all((0..20 * DEPTH).map(|_| loads.wait(read.clone()))));
+        assert!(timeout(10 * PATIENCE, &mut all).await.is_err(), "the reads have left the queue");
+        assert!(read.started.load(Relaxed) <= 2 * DEPTH);
+        drop(slow);
+        assert!(all.await.into_iter().all(|is_loaded| is_loaded));
+    }
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock)]
+    async fn reads_pass_one_that_is_stuck() {
+        let (loads, bad) = (Loads::start().unwrap(), Gated::default());
+        let _stuck = bad.gate.write();
+        tokio::select! {
+            biased;
+            _ = loads.wait(bad.clone()) => panic!("it cannot have ended"),
+            all = join_all((0..20 * DEPTH).map(|_| loads.wait(Gated::default()))) => assert!(all.into_iter().all(|it| it)),
+        }
+    }
 
     #[test]
     fn a_task_with_few_reads_passes_one_with_many_and_large_reads_fill_a_batch_sooner() {
