@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cli::{Call, Client, follow};
 use corvid::{Chain, ChainKind};
 use corvid_sim::Simulator;
+use nix::sys::signal::{SigSet, SigmaskHow, Signal, raise};
 use serde::{Deserialize, Serialize};
 use setup::archiving::{self, Choice};
 use setup::{ChainConsent, ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
@@ -70,11 +71,14 @@ struct Settings {
     names_finality: bool,
 }
 
-pub fn exit_with_parent() {
+pub fn exit_with_parent() -> Result<()> {
+    // A thread inherits the mask. If this one took a signal that a server waits for, the process would end at once.
+    let mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
     std::thread::spawn(|| {
         std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
-        nix::sys::signal::raise(nix::sys::signal::SIGKILL)
+        raise(Signal::SIGKILL)
     });
+    Ok(mask.thread_set_mask()?)
 }
 
 impl Demo {

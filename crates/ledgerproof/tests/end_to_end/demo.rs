@@ -47,11 +47,18 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     assert!(dated.contains("NOT CERTIFIED, since the query reads the clock"), "{dated}");
     assert!(client_command(&["sql", "SELECT current_date", "--provisional"])?.contains("PROVISIONAL"));
 
-    // A node loses its disk, and its command brings it back.
+    // A node is stopped in good order, and so finishes a transaction.
     let node = &manifest.nodes[2];
-    signal(node.pid.context("no pid")?, "KILL")?;
-    until("the node to die", || async { require(clients[2].get("/healthz", &[]).await.is_err(), "it answers") })
+    let (busy, _) = crate::routine::postgres(&node.pg).await?;
+    busy.batch_execute("BEGIN").await?;
+    signal(node.pid.context("no pid")?, "TERM")?;
+    until("its port to close", || async { require(clients[2].get("/healthz", &[]).await.is_err(), "it answers") })
         .await?;
+    busy.batch_execute("SELECT count(*) FROM blocks WHERE block < 100; COMMIT").await?;
+    let process = std::path::PathBuf::from(format!("/proc/{}/exe", node.pid.context("no pid")?));
+    until("the node to end", || async { require(!process.exists(), "it runs") }).await?;
+
+    // It loses its disk, and its command brings it back.
     std::fs::remove_dir_all(&node.dir)?;
     let again = Process::new(&turn.site.family, node.command.clone(), turn.site.log("again"));
     again.start()?;
