@@ -220,9 +220,8 @@ impl Administer {
             Shown::Nothing | Shown::Log => return Ok(ExitCode::SUCCESS),
             Shown::Report => {
                 let report: Value = serde_json::from_slice(&body)?;
-                let printed = writeln!(std::io::stdout(), "{report:#}").map(|()| ExitCode::SUCCESS);
-                // A closed pipe must not turn a fault into a success.
-                return Ok(if report["clean"] == true { printed? } else { ExitCode::FAILURE });
+                let printed = writeln!(std::io::stdout(), "{report:#}").map_err(Into::into);
+                return crate::print::verdict(report["clean"] != true, printed);
             }
             Shown::Fields(columns) => (None, columns),
             Shown::User(_) => (None, "name role funds token"),

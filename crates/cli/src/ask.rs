@@ -3,7 +3,7 @@
 use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
-use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note, table};
+use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note, table, verdict};
 use super::sql_input::SqlInput;
 use super::{Options, pages};
 use anyhow::Result;
@@ -335,6 +335,5 @@ fn balances(format: Format, reply: &Value) -> Result<ExitCode> {
         remark += &format!(" Tokens that gave no number, and were not compared: {unanswered}.");
     }
     let printed = format.print(reply, &Rows::pick(&reply["balances"], columns)).and_then(|()| format.remark(&remark));
-    let fails = verdicts().any(|agrees| agrees != true);
-    if fails { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
+    verdict(verdicts().any(|agrees| agrees != true), printed)
 }

@@ -27,6 +27,7 @@ pub use breaks::Breaks;
 pub use client::{Call, Client};
 pub use evidence::Evidence;
 pub use period::Period;
+pub use print::{found, is_closed_pipe};
 pub use sign_in::Account;
 pub use status::follow;
 

@@ -3,7 +3,7 @@
 use super::Options;
 use super::ask::VersionOptions;
 use super::client::Call;
-use super::print::{Format, table};
+use super::print::{Format, table, verdict};
 use anyhow::Result;
 use api::rows::Rows;
 use serde_json::{Value, json};
@@ -87,6 +87,5 @@ fn print_restatements(format: Format, reply: &Value) -> Result<ExitCode> {
     }
     let printed = format.print(reply, &Rows::pick(&reply["restatements"], &columns));
     let printed = printed.and_then(|()| if format == Format::Json { Ok(()) } else { format.remark(&remark) });
-    // A closed pipe must not turn a restatement into a success.
-    if count("restatements") > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
+    verdict(count("restatements") > 0, printed)
 }

@@ -6,6 +6,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Write, stdout};
+use std::process::ExitCode;
 
 pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
@@ -112,12 +113,22 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     )
 }
 
+/// Whether a reader such as `head` has seen enough. That is the only failure to write that is no error.
+pub fn is_closed_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+}
+
 /// Whether a check has found something wrong. A closed pipe must not hide that.
 pub fn found(is_wrong: bool, printed: Result<()>) -> Result<bool> {
     match printed {
-        Err(error) if !is_wrong || !error.is::<std::io::Error>() => Err(error),
+        Err(error) if !is_wrong || !is_closed_pipe(&error) => Err(error),
         _ => Ok(is_wrong),
     }
+}
+
+/// [`found`], as the exit status.
+pub fn verdict(is_wrong: bool, printed: Result<()>) -> Result<ExitCode> {
+    Ok(if found(is_wrong, printed)? { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
 fn is_number(text: &str) -> bool {

@@ -5,7 +5,7 @@ mod report;
 use super::ask::BoundOptions;
 use super::client::{Call, Client, read_upload};
 use super::files::BooksOptions;
-use super::print::Format;
+use super::print::{Format, verdict};
 use anyhow::Result;
 use clap::ValueEnum;
 use import::DateOrder;
@@ -115,8 +115,6 @@ impl Reconcile {
         let reply = client.bytes(&self.bound.add_to(call).with("fund", self.fund).with("after", self.after)).await?;
         let reply: serde_json::Value = serde_json::from_slice(&reply)?;
         let Verdict { agrees, warnings } = Verdict::deserialize(&reply)?;
-        let printed = self.shown.print(format, reply, &warnings);
-        // A closed pipe must not turn a break into a success.
-        if agrees { printed.map(|()| ExitCode::SUCCESS) } else { Ok(ExitCode::FAILURE) }
+        verdict(!agrees, self.shown.print(format, reply, &warnings))
     }
 }

@@ -2,7 +2,7 @@
 
 use super::evidence::{warning_lines, write};
 use super::package;
-use super::print::Format;
+use super::print::{Format, verdict};
 use anyhow::{Result, ensure};
 use corvid::B256;
 use evidence::{
@@ -69,8 +69,8 @@ impl Verify {
             (Err(Failure::Rejected(reason)), _) => {
                 eprintln!("REJECTED: {reason}");
                 if format == Format::Json {
-                    // A closed pipe must not turn a rejection into a success.
-                    writeln!(std::io::stdout(), "{}", json!({"accepted": false, "reason": reason})).ok();
+                    let printed = writeln!(std::io::stdout(), "{}", json!({"accepted": false, "reason": reason}));
+                    return verdict(true, printed.map_err(Into::into));
                 }
                 return Ok(ExitCode::FAILURE);
             }

@@ -72,11 +72,9 @@ fn refuse(error: &clap::Error) -> ! {
 
 fn main() {
     let Arguments { command, client, tethered } = Arguments::try_parse().unwrap_or_else(|error| refuse(&error));
-    if tethered {
-        demo::exit_with_parent();
-    }
+    let tether = if tethered { demo::exit_with_parent() } else { Ok(()) };
     let done = |()| ExitCode::SUCCESS;
-    let result = runtime::checked_cores().and_then(|cores| match command {
+    let result = tether.and_then(|()| runtime::checked_cores()).and_then(|cores| match command {
         Command::Demo(demo) => block_on(1, demo.run()).map(done),
         Command::Ask(ask) => block_on(1, ask.run(client)),
         Command::Evidence(evidence) => block_on(cores, evidence.run(client)),
@@ -89,16 +87,14 @@ fn main() {
         Command::Signer(signer) => signer.run().map(done),
         Command::Corvid(corvid) => corvid.run().map(done),
     });
-    // A reader such as `head` that has seen enough is no failure.
-    let is_unread = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
-    let status = match result {
-        Ok(code) => i32::from(code != ExitCode::SUCCESS),
-        Err(error) if error.downcast_ref().is_some_and(is_unread) => 0,
+    let flushed = std::io::stdout().flush().map_err(Into::into);
+    let status = match result.and_then(|code| cli::found(code != ExitCode::SUCCESS, flushed)) {
+        Ok(is_wrong) => i32::from(is_wrong),
+        Err(error) if cli::is_closed_pipe(&error) => 0,
         Err(error) => {
             logs::last_words(&format!("error: {error:#}"));
             2
         }
     };
-    std::io::stdout().flush().ok();
     exit(status)
 }
