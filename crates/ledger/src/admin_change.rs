@@ -5,6 +5,7 @@
 //!
 //! Some changes take effect only once they are recorded, in the order of their commits. Those that wait count as made in
 //! every check. So a change is checked against the very state that it will be applied to, and one that is committed is made.
+//! Only a revocation can pass one that waits, as `rights` describes.
 
 use crate::command::require;
 use crate::stored::Rules;
@@ -295,7 +296,7 @@ impl State {
     }
 
     /// Whether `command` would change nothing in this state.
-    fn is_in_force(&self, command: &Command) -> bool {
+    pub(crate) fn is_in_force(&self, command: &Command) -> bool {
         let is_signed_out =
             |name| self.access.sessions.people.values().all(|session| !self.rules.is_one_name(&session.name, name));
         match command {

@@ -307,6 +307,11 @@ pub enum Refusal {
     /// Either side may be wrong, and only an audit can tell which.
     #[error("the legs of blocks {0} do not add up to the fingerprints that the ledger has for them")]
     Unbalanced(Span),
+    /// Read the present state, and make the change again if it is still wanted. What it took away stays gone.
+    #[error(
+        "a later change took rights away before this one was safe, and has replaced it: look at what is in force now"
+    )]
+    Replaced,
 }
 
 impl Refusal {

@@ -48,6 +48,11 @@ impl State {
         receipt.before < self.recorded_revision()
     }
 
+    /// The change that was committed at `revision` will not be made.
+    pub(crate) fn withdraw_receipt(&mut self, revision: Revision) {
+        self.receipts.0.retain(|receipt| receipt.before.next() != revision);
+    }
+
     /// Notes that the request being applied is the change `id`, and was given the state `found`.
     pub(crate) fn note_receipt(&mut self, (id, request): (ChangeId, Option<B256>), found: &State) {
         if self.receipt(id).is_none() {

@@ -240,6 +240,16 @@ impl State {
         }
     }
 
+    /// Refuses the requests whose held commands `is_replaced` picks. Each still gets its result only once it is recorded.
+    pub(crate) fn refuse_held(&mut self, is_replaced: impl Fn(&Self, &Command) -> bool) {
+        for Waiting { revision, id, held } in self.record.waiting.clone() {
+            if held.is_some_and(|(command, _)| is_replaced(self, &command)) {
+                self.withdraw_receipt(revision);
+                self.remember(id, Err(Refusal::Replaced));
+            }
+        }
+    }
+
     /// Keeps what takes effect only once an admitted command is recorded, and returns what is to be done now.
     pub(crate) fn hold_back(&mut self, id: u128, command: Command, subjects: Vec<Subject>) -> Result<Command, Refusal> {
         let (due, is_held) = match &command {
@@ -318,7 +328,9 @@ impl State {
             if result.is_ok() {
                 *self = next;
             }
-            self.remember(id, result);
+            if self.result(id) != Some(Err(Refusal::Replaced)) {
+                self.remember(id, result);
+            }
         }
     }
 }

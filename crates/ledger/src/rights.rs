@@ -4,7 +4,8 @@
 //! until it is recorded, so nobody sees or uses a right that older disks could lose.
 //!
 //! A revocation may pass a change that waits. It then takes the same away from that change, which would otherwise give
-//! the right back for a while.
+//! the right back for a while. If it carries a whole user or whole settings, its sender cannot have seen what that change
+//! gives, and replaces it. So that change is refused, and is never acknowledged and then lost.
 
 use crate::stored::Rules;
 use crate::{Access, Command, Refusal, Rights, Role, SessionChange, SignIn, State, User};
@@ -17,6 +18,10 @@ const NO_TOKEN: B256 = B256::ZERO;
 impl Rules {
     pub(crate) fn holds_back_rights(self) -> bool {
         self > Self::V0_6
+    }
+
+    fn refuses_replaced_changes(self) -> bool {
+        self > Self::V0_7
     }
 }
 
@@ -60,6 +65,12 @@ impl Command {
 
     pub(crate) fn changes_rights(&self) -> bool {
         self.may_give_rights() || matches!(self, Self::RemoveUser(_))
+    }
+
+    /// Whether both set one user, or the settings of sign-in, and to different values.
+    fn is_replaced_by(&self, later: &Self) -> bool {
+        let sets_value = matches!(later, Self::PutUser(_) | Self::Sessions(SessionChange::Configure(Some(_))));
+        sets_value && self != later && self.within(later).is_some()
     }
 
     /// This command without what `later` takes away, if both are about one user or about sign-in.
@@ -129,6 +140,9 @@ impl State {
         // Neither step may fail once the first is taken.
         self.with_held_rights().execute(0, command.clone())?;
         self.clone().execute(0, due.clone())?;
+        if self.rules.refuses_replaced_changes() {
+            self.refuse_held(|state, held| held.is_replaced_by(command) && !state.is_in_force(held));
+        }
         self.record.rewrite_held(|held| held.within(command));
         Ok((due, command.may_give_rights()))
     }

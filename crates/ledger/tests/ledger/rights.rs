@@ -1,7 +1,9 @@
 //! What a change of a user or of sign-in gives and takes away, before and after it is recorded.
 
 use crate::fixture::{Fixture, assert_invalid};
-use ledger::{AdminChange, Basis, Command, Outcome, Refusal, Rights, Role, SessionChange, SignIn, Subject, User};
+use ledger::{
+    AdminChange, Basis, ChangeId, Command, Outcome, Refusal, Rights, Role, SessionChange, SignIn, Subject, User,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use std::collections::BTreeSet;
@@ -42,8 +44,9 @@ impl Fixture {
             Command::PutUser(User { name, .. }) | Command::RemoveUser(name) => Subject::user(name),
             _ => Subject::SignIn,
         };
-        let basis = Basis { token_hash: Some(User::hash_token("root's")), ..Basis::default() };
         let checked_at = self.state.revision;
+        let id = Some(ChangeId(checked_at.next().0.into()));
+        let basis = Basis { id, token_hash: Some(User::hash_token("root's")), ..Basis::default() };
         let change = AdminChange { admin: "root".into(), checked_at, subjects: vec![subject], command, basis };
         self.run(Command::Admin(change.into()))
     }
@@ -105,6 +108,35 @@ fn a_revocation_passes_a_change_that_waits_and_is_not_undone_by_it() {
         assert_eq!(ledger.funds_of("first").as_deref(), left);
         ledger.record();
         assert_eq!(ledger.funds_of("first").as_deref(), left);
+    }
+}
+
+#[test]
+fn a_change_is_not_acknowledged_if_a_revocation_that_could_not_see_it_replaces_it() {
+    let sign_in = |groups| configure(settings(60, groups));
+    let with_scope = configure(SignIn { scopes: vec!["groups".into()], ..settings(60, "ab") });
+    for (before, first, second, stands) in [
+        (sign_in("ab"), sign_in("bc"), sign_in(""), false),
+        (sign_in("ab"), with_scope, sign_in("a"), false),
+        (ann("first", "ab"), ann("first", "abc"), ann("first", "b"), false),
+        // All that these do was in force for the second to see.
+        (sign_in("ab"), sign_in("b"), sign_in(""), true),
+        (ann("first", "ab"), ann("first", "b"), ann("first", ""), true),
+        (ann("first", "ab"), ann("first", "bc"), ann("first", "bc"), true),
+    ] {
+        let mut ledger = Fixture::with_root();
+        ledger.by_root(before).unwrap();
+        ledger.record();
+        let ids = [first.clone(), second].map(|command| {
+            ledger.by_root(command).unwrap();
+            u128::from(ledger.state.revision.0)
+        });
+        ledger.record();
+        let outcomes = ids.map(|id| {
+            let receipt = ledger.state.receipt(ChangeId(id));
+            (ledger.state.recorded_result(id).unwrap().err(), receipt.is_some_and(|it| ledger.state.is_recorded(it)))
+        });
+        assert_eq!(outcomes, [((!stands).then_some(Refusal::Replaced), stands), (None, true)], "{first:?}");
     }
 }
 

@@ -144,7 +144,8 @@ impl From<LedgerError> for ApiError {
                 | Refusal::TooFewCopies { .. }
                 | Refusal::InOneZone(_)
                 | Refusal::NotArchived(_)
-                | Refusal::Unbalanced(_),
+                | Refusal::Unbalanced(_)
+                | Refusal::Replaced,
             ) => Self::unavailable(error),
         }
     }
