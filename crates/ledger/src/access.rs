@@ -1,7 +1,7 @@
 //! Who may ask what, and the keys that the cluster has signed with.
 
 use crate::stored::Rules;
-use crate::{Refusal, Sessions, SignIn};
+use crate::{People, Refusal, Sessions, SignIn};
 use corvid::B256;
 use ed25519_dalek::SigningKey;
 use imbl::OrdMap;
@@ -93,6 +93,9 @@ pub struct Access {
     #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub sessions: Sessions,
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub people: People,
 }
 
 impl Access {
@@ -155,7 +158,7 @@ impl Access {
         self.sessions.end_where(|session| rules.is_one_name(&session.name, &name));
         match user {
             Some(user) => drop(self.users.insert(name, user)),
-            None if self.users.remove(&name).is_some() => {}
+            None if self.users.remove(&name).is_some() => drop(self.people.token_makers.remove(&name)),
             None => return Err(Refusal::Invalid(format!("there is no user named {name}"))),
         }
         if self.users.values().all(|user| user.role != Role::Admin) {

@@ -97,7 +97,7 @@ fn of_nodes(Nodes { by_name, removed, .. }: &Nodes) -> Vec<String> {
     listed.chain(removed.iter().map(|name| format!("node {name}: removed"))).collect()
 }
 
-fn of_access(Access { users, signing_key: _, cluster_keys, sign_in, sessions }: &Access) -> Vec<String> {
+fn of_access(Access { users, signing_key: _, cluster_keys, sign_in, sessions, people: _ }: &Access) -> Vec<String> {
     let seen = |funds: &Option<BTreeSet<String>>| funds.as_ref().map_or("every fund".into(), |it| format!("{it:?}"));
     let mut lines = Vec::new();
     for it in users.values() {

@@ -10,7 +10,7 @@ use crate::command::require;
 use crate::stored::Rules;
 use crate::{Access, Refusal, Revision, Rights, Role, Sealed, SignIn, State, Subject, User};
 use corvid::B256;
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -134,6 +134,10 @@ pub struct Sessions {
     #[serde(default, deserialize_with = "crate::stored::added_since_0_6")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub void_until: OrdMap<String, Timestamp>,
+    /// Each [`SignIn::audience_id`] that the cluster has stopped taking access tokens for.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub former_audiences: OrdSet<B256>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -215,6 +219,8 @@ impl Access {
             }
             Some(_) => {}
         }
+        let [had, has] = [&self.sign_in, &next].map(|it| it.as_ref().and_then(|it| it.audience_id()));
+        self.sessions.former_audiences.extend(had.filter(|_| had != has && rules.knows_people()));
         self.sign_in = next;
     }
 
@@ -225,14 +231,19 @@ impl Access {
         identity: B256,
         rules: Rules,
     ) -> Result<(), Refusal> {
-        let Some(settings) = self.sign_in.as_ref().filter(|it| it.identity() == identity) else {
+        let Some(settings) = &self.sign_in.clone().filter(|it| it.identity() == identity) else {
             return Err(Refusal::Invalid("the settings of sign-in have changed: sign in again".into()));
         };
         let is_signed_out = session.access_token.is_some_and(|token| {
             self.sessions.signed_out.contains_key(&token.claims_hash)
-                || self.sessions.voids(&session.name, session.confirmed)
+                || self.names_in(&session, rules).iter().any(|name| self.sessions.voids(name, session.confirmed))
         });
         require!(!is_signed_out, "the token has been signed out: get a new one");
+        let is_too_early = settings.tokens_since.is_some_and(|since| session.confirmed <= since);
+        require!(
+            session.access_token.is_none() || !is_too_early,
+            "the token is from before the settings of sign-in were changed: get a new one"
+        );
         let name = &session.name;
         let is_taken = self.users.keys().any(|user| rules.is_one_name(user, name));
         require!(!is_taken, "{name} is a user with a token: an admin must remove it first");
@@ -244,8 +255,20 @@ impl Access {
         if rules.guards_sessions() {
             Arc::make_mut(&mut session).shorten(settings, settings);
         }
+        if rules.knows_people() {
+            self.note_name(&session);
+        }
         self.sessions.people.insert(token_hash, session);
         Ok(())
+    }
+
+    /// The names by which an admin can sign the person in `session` out.
+    fn names_in(&self, session: &Session, rules: Rules) -> Vec<String> {
+        if rules.knows_people() {
+            self.person_in(session).names().cloned().collect()
+        } else {
+            vec![session.name.clone()]
+        }
     }
 
     fn conclude(&mut self, Renewal { token_hash, claim, refresh_token, verdict }: Renewal) {
@@ -283,7 +306,9 @@ impl State {
         match change {
             SessionChange::Configure(next) => self.access.configure(next, rules),
             SessionChange::Open { token_hash, session, identity, checked_at } => {
-                let is_overtaken = checked_at.is_some_and(|at| self.has_changed(&Subject::user(&session.name), at));
+                let names = self.access.names_in(&session, rules);
+                let is_overtaken =
+                    checked_at.is_some_and(|at| names.iter().any(|name| self.has_changed(&Subject::user(name), at)));
                 require!(!is_overtaken, "an admin has just changed the access of {}: sign in again", session.name);
                 self.access.open(token_hash, session, identity, rules)?;
             }
@@ -314,7 +339,12 @@ impl State {
                 sessions.sign_out(sessions.tokens_where(|it| rules.is_one_name(&it.name, &name)))
             }
             SessionChange::SignOutAt(name, time) => {
-                sessions.sign_out(sessions.tokens_where(|it| User::is_one_name(&it.name, &name)));
+                let ended = match rules.knows_people() {
+                    true => self.access.sessions_of(&name),
+                    false => sessions.tokens_where(|it| User::is_one_name(&it.name, &name)),
+                };
+                let sessions = &mut self.access.sessions;
+                sessions.sign_out(ended);
                 let until = sessions.void_until.entry(name.to_lowercase()).or_insert(time);
                 *until = time.max(*until);
             }
@@ -357,10 +387,10 @@ impl Sessions {
 
     /// What a restore keeps.
     pub(crate) fn all_ended(&self) -> Self {
-        Self { signed_out: self.signed_out.clone(), void_until: self.void_until.clone(), ..Self::default() }
+        Self { people: OrdMap::new(), short_lived: OrdMap::new(), ..self.clone() }
     }
 
-    fn tokens_where(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<B256> {
+    pub(crate) fn tokens_where(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<B256> {
         self.people.iter().filter(|(_, session)| is_wanted(session)).map(|(hash, _)| *hash).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{Role, digest};
 use corvid::B256;
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +33,10 @@ pub struct SignIn {
     pub revocation_seconds: u32,
     pub session_hours: u16,
     pub groups: BTreeMap<String, Rights>,
+    /// When the cluster came back to this issuer and audience. No access token that was issued by then is taken, since
+    /// it may have been signed out while the cluster could not check it.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    pub tokens_since: Option<Timestamp>,
 }
 
 impl SignIn {
@@ -41,6 +45,11 @@ impl SignIn {
     /// Stands for the settings that decide who a person is. Sessions end when it changes.
     pub fn identity(&self) -> B256 {
         digest(&(&self.issuer, &self.client_id, &self.audience, &self.name_claim, &self.groups_claim))
+    }
+
+    /// Stands for the settings that decide which access tokens can be checked, if any can.
+    pub fn audience_id(&self) -> Option<B256> {
+        self.audience.as_ref().map(|audience| digest(&(&self.issuer, audience)))
     }
 
     pub fn revocation_time(&self) -> SignedDuration {

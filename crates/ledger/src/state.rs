@@ -121,7 +121,7 @@ impl State {
         }
         let Request { id, command } = request;
         let (awaits_record, subjects) = (command.awaits_record(), command.subjects().to_vec());
-        let change_id = command.change_id();
+        let (change_id, new_token) = (command.change_id(), self.token_made_by(&command));
         let due = self.admit(command).and_then(|command| {
             let due = self.hold_back(id, command, subjects);
             if awaits_record {
@@ -134,6 +134,7 @@ impl State {
         match &result {
             Ok(_) => {
                 change_id.into_iter().for_each(|change| next.note_receipt(change, self));
+                next.access.people.token_makers.extend(new_token);
                 next.advance();
                 if next.decoders.wanted() != self.decoders.wanted() {
                     next.drop_unused_families();

@@ -214,6 +214,9 @@ impl State {
         if rules.indexes_by_account() && !last.indexes_by_account() {
             self.drop_holdings_index();
         }
+        if rules.knows_people() && !last.knows_people() {
+            self.access.sessions.people.clone().values().for_each(|session| self.access.note_name(session));
+        }
         let result = guarded(|| self.apply(request));
         if last < rules.min(Rules::V0_5) {
             self.discard_holdings_index(ALL_BLOCKS, |_| true);

@@ -3,7 +3,7 @@
 use crate::fixture::Fixture;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{
-    AccessToken, AdminChange, Basis, Command, RefreshToken, Refusal, Renewal, Rights, Role, Sealed, Session,
+    AccessToken, AdminChange, Basis, Command, Person, RefreshToken, Refusal, Renewal, Rights, Role, Sealed, Session,
     SessionChange, ShortLived, SignIn, Subject, User, Verdict,
 };
 use std::sync::Arc;
@@ -355,9 +355,75 @@ fn an_admins_sign_out_voids_the_access_tokens_that_were_issued_before_it() {
         let taken = [("ann", -2), ("ann", 0), ("bob", -2)].map(|(name, issued)| {
             let access_token = Some(AccessToken { claims_hash: Default::default(), expires: hours_from_now(5) });
             let own = Session::clone(&of_ann(&["north"], issued, 1));
-            let session = Session { name: name.into(), refresh_token: None, access_token, ..own };
+            let subject = if name == "ann" { own.subject.clone() } else { "8".into() };
+            let session = Session { name: name.into(), subject, refresh_token: None, access_token, ..own };
             ledger.run(Command::Sessions(open(name, session.into()))).is_ok()
         });
         assert_eq!(taken, [false, true, true]);
     }
+}
+
+/// Whether an access token with these claims, issued so many hours from now, gets a session. The token is `name`.
+fn adopt_as(ledger: &mut Fixture, name: &str, subject: &str, issued: i64) -> bool {
+    let access_token =
+        Some(AccessToken { claims_hash: User::hash_token(&format!("{name} {issued}")), expires: hours_from_now(5) });
+    let (own, subject) = (Session::clone(&of_ann(&["north"], issued, 1)), subject.into());
+    let session = Session { name: name.into(), subject, refresh_token: None, access_token, ..own };
+    ledger.run(Command::Sessions(open(name, session.into()))).is_ok()
+}
+
+#[test]
+fn a_sign_out_reaches_a_person_under_every_name() {
+    for (named, has_session) in [("ann", true), ("ann", false), ("7", true), ("anne", true)] {
+        let mut ledger = signed_in(&["north"]);
+        if !has_session {
+            change(&mut ledger, SessionChange::Close(User::hash_token("ann's")));
+        }
+        for (name, subject) in [("7", "7"), ("anne", "7"), ("bob", "8")] {
+            assert!(adopt_as(&mut ledger, name, subject, -1));
+        }
+        change(&mut ledger, SessionChange::SignOutAt(named.into(), hours_from_now(0)));
+        let left = ["ann's", "7", "anne", "bob"].map(|token| holder(&ledger, token).is_some());
+        assert_eq!(left, [false, false, false, true], "{named}");
+        let later = [("7", -1), ("annie", -1), ("7", 1)].map(|(name, issued)| adopt_as(&mut ledger, name, "7", issued));
+        assert_eq!(later, [false, false, true], "{named}");
+    }
+}
+
+#[test]
+fn a_person_is_known_by_their_account_and_by_every_name_that_it_has_had() {
+    let mut ledger = signed_in(&["north"]);
+    for (name, subject) in [("7", "7"), ("anne", "7"), ("bob", "8")] {
+        assert!(adopt_as(&mut ledger, name, subject, 0));
+    }
+    let person = |token| ledger.state.access.holder_of(&holder(&ledger, token).unwrap()).person;
+    let others = ["ann's", "7", "anne"].map(person).into_iter().chain(["Ann", "7", "anne"].map(Person::named));
+    for other in others {
+        assert_eq!(["ann's", "7", "anne", "bob"].map(|token| person(token).may_be(&other)), [true, true, true, false]);
+    }
+}
+
+#[test]
+fn a_token_is_known_to_come_from_its_maker_and_from_that_admins() {
+    let mut ledger = signed_in(&["it"]);
+    let mut put = |admin: &str, name: &str, token: &str| {
+        let user = User { name: name.into(), role: Role::Admin, funds: None, token_hash: User::hash_token(token) };
+        let (checked_at, basis) = (
+            ledger.state.revision,
+            Basis { token_hash: Some(User::hash_token(&format!("{admin}'s"))), ..Basis::default() },
+        );
+        let (subjects, command) = (vec![Subject::user(name)], Command::PutUser(user));
+        let change = AdminChange { admin: admin.into(), checked_at, subjects, command, basis };
+        ledger.run(Command::Admin(change.into())).unwrap();
+    };
+    put("ann", "bob", "bob's");
+    put("bob", "cy", "cy's");
+    put("ann", "di", "di's first");
+    put("bob", "di", "di's");
+    // It keeps the token, and so gives none.
+    put("cy", "di", "di's");
+    let [ann, bob, cy, di] =
+        ["ann's", "bob's", "cy's", "di's"].map(|it| ledger.state.access.holder_of(&holder(&ledger, it).unwrap()));
+    assert_eq!([&ann, &bob, &cy].map(|maker| di.has_token_from(maker)), [true, true, false]);
+    assert_eq!([&ann, &cy, &di].map(|maker| bob.has_token_from(maker)), [true, false, false]);
 }

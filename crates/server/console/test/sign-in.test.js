@@ -177,6 +177,34 @@ test("an access token that is refused for its age stays signed out when the limi
   assert.deepEqual(await Promise.all(tokens.map(isRefused)), [true, true, false, false]);
 });
 
+test("a sign-out holds though the cluster had another audience at the time", async () => {
+  const token = await firm.accessToken();
+  await configure(SETTINGS.replace(AUDIENCE, "urn:other"));
+  await fetch(`${demo.url}/v1/logout`, { method: "POST", headers: { authorization: `Bearer ${token}` } });
+  await configure();
+  assert.ok(await isRefused(token));
+  assert.equal((await ask(await firm.accessToken())).name, "nightly");
+});
+
+test("a person is signed out with the access tokens that lack their address, and no new user takes their name", async () => {
+  await signIn("ann");
+  const iat = Math.floor(Date.now() / 1000);
+  const token = firm.signed({ iss: firm.issuer, aud: AUDIENCE, sub: "ann", groups: ["north"], iat, exp: iat + 3600 });
+  assert.equal((await ask(token)).name, "ann");
+  await assert.rejects(demo.run("users", "add", "ann@firm.example"), /is signed in/);
+  await demo.run("sign-in", "end", "ann@firm.example");
+  assert.ok(await isRefused(token));
+});
+
+test("the settings come with their revision, so that an edit of them undoes no change that came in between", async () => {
+  const headers = { authorization: `Bearer ${demo.token}` };
+  const read = await fetch(`${demo.url}/v1/sign-in`, { headers });
+  await configure(SETTINGS.replace("groups.partners", "groups.managers"));
+  const revision = { "ledger-revision": read.headers.get("ledger-revision") ?? "" };
+  const edit = { method: "PUT", headers: { ...headers, ...revision }, body: await read.text() };
+  assert.match((await (await fetch(`${demo.url}/v1/sign-in`, edit)).json()).error.message, /came first/);
+});
+
 test("an access token is refused unless it is the provider's, for this cluster, and recent", async () => {
   const now = Math.floor(Date.now() / 1000);
   const good = { iss: firm.issuer, aud: AUDIENCE, sub: "job", groups: ["north"], iat: now, exp: now + 3600 };

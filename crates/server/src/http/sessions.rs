@@ -219,7 +219,7 @@ async fn end_sessions(
     Path(name): Path<String>,
     _: Params<NoParams>,
 ) -> Result<StatusCode> {
-    let is_signed_in = change.view.access.sessions.people.values().any(|it| User::is_one_name(&it.name, &name));
+    let is_signed_in = change.view.access.is_signed_in(&name);
     let (request, subject) = (format!("sign {name} out"), Subject::user(&name));
     if change.earlier_receipt().is_some() {
         // A repeat must not void the tokens that were issued since the first attempt.
@@ -227,8 +227,7 @@ async fn end_sessions(
         return Ok(StatusCode::NO_CONTENT);
     }
     let now = sign_in::clock::median(&node).await;
-    // Tokens are dated in whole seconds, and one that is issued after the reply must work.
-    let next_second = tokio::time::sleep(Duration::from_millis(1000 - now.as_millisecond().rem_euclid(1000) as u64));
+    let next_second = sign_in::clock::second_after(now);
     let command = Command::Sessions(SessionChange::SignOutAt(name.clone(), now));
     let ended = if is_signed_in {
         change.make(&node, request, vec![subject], command).await.map(|_| StatusCode::NO_CONTENT)

@@ -7,8 +7,9 @@ use super::change::Change;
 use super::error::{ApiError, Result};
 use super::request::{Admin, NoParams, Params};
 use crate::node::Node;
-use crate::sign_in::{OWN_PARAMETERS, check_issuer};
+use crate::sign_in::{OWN_PARAMETERS, check_issuer, clock};
 use axum::{Json, extract::State, http::StatusCode};
+use futures::future::OptionFuture;
 use ledger::{Command, Role, Sealed, SessionChange, SignIn, Subject};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -145,7 +146,8 @@ async fn put_sign_in(
     let (mut settings, written): (SignInSettings, Value) = (body.json().await?, body.json().await?);
     settings.fit_defaults(&written);
     settings.fault(&written).map_or(Ok(()), |fault| Err(ApiError::invalid(fault)))?;
-    let earlier = change.view.coming_access().sign_in.filter(|earlier| earlier.issuer == settings.issuer);
+    let coming = change.view.coming_access();
+    let earlier = coming.sign_in.clone().filter(|earlier| earlier.issuer == settings.issuer);
     let is_listed = |name: &String| earlier.as_ref().is_some_and(|earlier| earlier.groups.contains_key(name));
     if let Some(name) =
         settings.groups.keys().find(|name| (name.is_empty() || name.trim() != *name) && !is_listed(name))
@@ -167,8 +169,15 @@ async fn put_sign_in(
         }
     };
     let shown = serde_json::json!(settings);
-    let stored = SignIn { client_secret, ..SignIn::deserialize(&shown).expect("it has the same fields") };
-    configure(&node, change, format!("set sign-in: {shown}"), Some(stored.into())).await.map(|()| Json(settings))
+    let mut stored = SignIn { client_secret, ..SignIn::deserialize(&shown).expect("it has the same fields") };
+    let is_back = stored.audience_id().is_some_and(|it| coming.sessions.former_audiences.contains(&it));
+    let same = coming.sign_in.filter(|it| it.audience_id() == stored.audience_id());
+    let back_at = if is_back && same.is_none() { Some(clock::median(&node).await) } else { None };
+    stored.tokens_since = same.map_or(back_at, |same| same.tokens_since);
+    let next_second = back_at.map(clock::second_after);
+    configure(&node, change, format!("set sign-in: {shown}"), Some(stored.into())).await?;
+    OptionFuture::from(next_second).await;
+    Ok(Json(settings))
 }
 
 /// Turns sign-in off, and ends every session. Users with tokens stay.

@@ -31,6 +31,11 @@ pub async fn median(node: &Node) -> Timestamp {
     times[times.len() / 2]
 }
 
+/// Lasts for the rest of the second of `now`. Tokens are dated in whole seconds, and one that is issued after it must work.
+pub fn second_after(now: Timestamp) -> tokio::time::Sleep {
+    tokio::time::sleep(Duration::from_millis(1000 - now.as_millisecond().rem_euclid(1000) as u64))
+}
+
 /// Of the other nodes with the ledger role.
 fn readings(node: &Node) -> FuturesUnordered<impl Future<Output = Option<Timestamp>>> {
     let view = node.ledger.view();

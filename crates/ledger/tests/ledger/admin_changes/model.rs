@@ -4,7 +4,7 @@ use super::{many_rows, period};
 use crate::fixture::{Fixture, NODES};
 use corvid::{Address, B256};
 use ledger::{
-    Abi, AdminChange, Basis, ChangeId, Command, Ownership, Refusal, Revision, Rights, Role, SessionChange,
+    Abi, Access, AdminChange, Basis, ChangeId, Command, Ownership, Refusal, Revision, Rights, Role, SessionChange,
     SigningSecret, State, Subject, Token, TokenRule, User, Version,
 };
 use proptest::prelude::*;
@@ -198,7 +198,9 @@ impl Trial {
             assert_eq!(is_made, self.committed.iter().any(|it| it.0 == *number), "the receipt of wish {number}");
         }
         assert!(state.funds == serial.funds, "the funds differ");
-        assert_eq!((&state.tokens, &state.periods, &state.access), (&serial.tokens, &serial.periods, &serial.access));
+        // The serial ledger is given bare commands, which do not say who makes a token.
+        let access = Access { people: serial.access.people.clone(), ..state.access.clone() };
+        assert_eq!((&state.tokens, &state.periods, &access), (&serial.tokens, &serial.periods, &serial.access));
         assert!(state.decoders.history().eq(serial.decoders.history()));
         assert!(state.nodes.iter().map(|it| it.draining).eq(serial.nodes.iter().map(|it| it.draining)));
     }
