@@ -10,6 +10,15 @@ pub fn failure_line(reason: &str) -> String {
     format!("{FAILURE_MARK}{}\n", reason.replace('"', "'").replace(char::is_control, " "))
 }
 
+pub fn has_open_quote(text: &[u8]) -> bool {
+    text.iter().fold(false, |is_odd, &byte| is_odd ^ (byte == b'"'))
+}
+
+/// What must come between a row that was cut and the [`failure_line`].
+pub fn end_of_row(has_open_quote: bool) -> &'static [u8] {
+    if has_open_quote { b"\"\n" } else { b"\n" }
+}
+
 /// The reason, if a file that ends with `tail` has a [`failure_line`].
 pub fn failure_in(tail: &[u8]) -> Option<&str> {
     let line = std::str::from_utf8(&tail[tail.iter().rposition(|&byte| byte == b'"')?..]).ok()?;

@@ -2,7 +2,7 @@
 
 use super::client::Reply;
 use anyhow::{Error, Result, anyhow};
-use api::export::{failure_in, failure_line};
+use api::export::{end_of_row, failure_in, failure_line, has_open_quote};
 use std::io::Write;
 
 /// Room for the longest error that a node sends.
@@ -17,7 +17,7 @@ pub async fn download(mut reply: Reply<'_>, mut out: impl Write) -> Result<()> {
             end => break end.err(),
         };
         out.write_all(&part)?;
-        is_in_quotes ^= part.iter().fold(false, |is_odd, &byte| is_odd ^ (byte == b'"'));
+        is_in_quotes ^= has_open_quote(&part);
         tail.extend_from_slice(&part[part.len().saturating_sub(TAIL_BYTES)..]);
         tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
     };
@@ -25,7 +25,7 @@ pub async fn download(mut reply: Reply<'_>, mut out: impl Write) -> Result<()> {
     match (failure_in(&tail), broken) {
         (Some(reason), _) => Err(incomplete(reason)),
         (None, Some(error)) => {
-            out.write_all(if is_in_quotes { b"\"\n" } else { b"\n" }).ok();
+            out.write_all(end_of_row(is_in_quotes)).ok();
             Err(mark_cut(out, format!("the connection broke: {}", Error::from(error).root_cause())))
         }
         (None, None) => Ok(out.flush()?),

@@ -114,16 +114,61 @@ async fn a_removed_admin_gets_no_more_of_a_reply_that_has_begun() -> Result<()> 
     }
     let added = cli(admin, &["users", "add", "leaver", "--role=admin"]).await?;
     let (http, mut replies) = (reqwest::Client::builder().no_proxy().build()?, Vec::new());
-    let wide = json!({"sql": "SELECT lpad(n::text, 4000, 'x') FROM generate_series(1, 9000) AS series(n)"});
-    let sql = http.post(format!("{url}/v1/sql")).body(wide.to_string());
-    for request in [http.get(format!("{url}/v1/log")), sql] {
-        replies
-            .push(request.bearer_auth(added["token"].as_str().context("a token")?).send().await?.error_for_status()?);
+    let wide = "SELECT lpad(n::text, 4000, ',') FROM generate_series(1, 9000) AS series(n)";
+    let noise = "SELECT md5(n::text) AS a, md5((-n)::text) AS b FROM generate_series(1, 900000) AS series(n)";
+    let parquet = json!({"format": "parquet", "stream": false});
+    let mut requests = vec![("the log".to_owned(), http.get(format!("{url}/v1/log")))];
+    let forms = [json!({}), json!({"format": "csv"}), json!({"format": "csv", "stream": false})];
+    for (form, sql) in forms.into_iter().map(|it| (it, wide)).chain([(parquet, noise)]) {
+        let mut body = form.clone();
+        body["sql"] = sql.into();
+        requests.push((form.to_string(), http.post(format!("{url}/v1/sql")).body(body.to_string())));
+    }
+    for (name, request) in requests {
+        let request = request.bearer_auth(added["token"].as_str().context("a token")?);
+        replies.push((name, request.send().await?.error_for_status()?));
     }
     assert_eq!(world.client().put("/v1/users/leaver", &json!({"role": "analyst"})).await?.status, 200);
-    for reply in replies {
-        let path = reply.url().path().to_owned();
-        assert!(reply.bytes().await.is_err(), "{path} came whole");
+    for (name, mut reply) in replies {
+        let mut got = Vec::new();
+        let broken = loop {
+            match reply.chunk().await {
+                Ok(Some(part)) => got.extend(part),
+                end => break end.err(),
+            }
+        };
+        assert!(broken.is_some(), "{name} came whole");
+        if name == r#"{"format":"csv"}"# {
+            let text = String::from_utf8(got)?;
+            assert!(text.rsplit_once(MARK).is_some_and(|(_, why)| why.ends_with("[unauthorized]\n")), "no reason");
+            assert_eq!(text.matches('"').count() % 2, 1, "a CSV reader would take the file");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_is_an_error_whatever_a_check_has_found_and_a_closed_pipe_is_none() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (manifest, site) = (&world.cluster.manifest, &world.turn.site);
+    let [wallet, token] = ["22", "11"].map(|it| it.repeat(20));
+    world.client().upload("/v1/funds", &[], format!("fund,wallet\nOak,0x{wallet}\n").into()).await?.ok()?;
+    let books = site.write("books.csv", &format!("fund,token,amount\nOak,0x{token},5\n"))?;
+    let reconcile = ["reconcile", books.to_str().context("a path")?, "--unit=base", "--at=1279", "--format=csv"];
+    for words in [&[&reconcile[..], &["--save=year"]].concat()[..], &["breaks", "list", "--new"]] {
+        let run = async |out: Stdio| {
+            let mut command = Command::new(&site.binary);
+            command.args(words).args(["--url", world.client().url(), "--token", &manifest.token]);
+            let Output { status, stderr, .. } =
+                command.stdout(out).stderr(Stdio::piped()).spawn()?.wait_with_output().await?;
+            anyhow::Ok((status.code(), String::from_utf8(stderr)?))
+        };
+        let (status, said) = run(std::fs::File::options().write(true).open("/dev/full")?.into()).await?;
+        assert!(status == Some(2) && said.contains("No space left"), "{words:?} gave {status:?}: {said}");
+        if words[0] == "breaks" {
+            let (_, unread) = std::io::pipe()?;
+            assert_eq!(run(unread.into()).await?.0, Some(1));
+        }
     }
     Ok(())
 }

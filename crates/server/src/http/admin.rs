@@ -1,15 +1,14 @@
 //! Users, keys, nodes and checks.
 
+use super::App;
 use super::body::Upload;
 use super::change::{Change, note};
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params, bearer};
-use super::{App, LEDGER_REVISION};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::IntoResponse;
 use corvid::B256;
 use ledger::{Access, Command, Ledger, NodeName, Outcome, Role, Subject, User};
 use serde::{Deserialize, Serialize};
@@ -101,8 +100,8 @@ impl UserEntry {
         cannot undo any made after this reply."))),
     ApiError,
 ))]
-async fn me(caller: Caller, _: Params<NoParams>) -> impl IntoResponse {
-    ([(LEDGER_REVISION, caller.view.revision.0)], Json(UserEntry::of(&caller.user, &caller.view.access)))
+async fn me(caller: Caller, _: Params<NoParams>) -> Json<UserEntry> {
+    Json(UserEntry::of(&caller.user, &caller.view.access))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -185,6 +184,10 @@ fn check_name_is_free(user: &User, may_replace: bool, access: &Access) -> Result
         Some(listed) if !may_replace && listed != user => Err(ApiError::exists(format!(
             "there is already a user named {}: `users set` changes their funds, and `users add --replace` their token and role",
             listed.name
+        ))),
+        None if !may_replace && access.is_signed_in(&user.name) => Err(ApiError::exists(format!(
+            "{} is signed in through the identity provider, and a user of that name would shut them out: choose another name",
+            user.name
         ))),
         _ => Ok(()),
     }

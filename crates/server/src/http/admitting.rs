@@ -3,27 +3,24 @@
 //! A refusal for load is made from this node's own view of the ledger, before the body is read or any other node is
 //! asked. The turn is taken later, by [`Caller`], so that none is held while an upload or an election is waited for.
 
-use super::body;
 use super::connections::{Connection, InUse};
 use super::error::{ApiError, Result};
-use super::logging::{Entry, Sending, turn_away};
+use super::logging::{Entry, turn_away};
+use super::reply::{self, PART_BYTES};
 use super::request::{self, Caller};
+use super::{LEDGER_REVISION, body};
 use crate::node::Node;
 use admission::{Account, Arrival, Budget, Busy, Held, Limits, Meter, Turn, Turns};
-use axum::body::{Body, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
-use axum::http::request::Parts;
+use axum::http::{Method, request::Parts};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use futures::FutureExt;
-use http_body::{Frame, SizeHint};
-use ledger::{Ledger, Role, User};
+use ledger::{Ledger, Revision, Role, User};
 use parking_lot::Mutex;
 use std::borrow::Cow;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -39,8 +36,6 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const READING_TURNS: (usize, usize) = (1, 4);
 const READING_CROWD: usize = 64;
 const READING_PATIENCE: Duration = Duration::from_secs(60);
-/// A reply is handed to its connection in parts of this size, so that a slow reader is seen to be reading.
-const PART_BYTES: usize = 256 << 10;
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
 const STREAM_BYTES: usize = 8 << 20;
 /// A larger reply costs more to send than a few refusals do.
@@ -138,6 +133,8 @@ pub struct Pass {
     admitted: Arc<Mutex<Option<Admitted>>>,
     /// Of what was read from its body.
     meters: Arc<Mutex<Vec<Meter>>>,
+    /// That of the first view that was confirmed for it.
+    revision: Arc<OnceLock<Revision>>,
 }
 
 /// A question's place in its queue, until it asks for its turn. It is among the request's extensions too.
@@ -209,8 +206,9 @@ pub fn check_queue<B>(
 }
 
 /// Waits for the question's turn, which lasts until its reply begins, or a large one has been sent.
-pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
+pub async fn take_turn(node: &Node, parts: &Parts, Caller { user, view }: &Caller) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
+    pass.revision.get_or_init(|| view.revision);
     pass.admit(node, parts, user)?;
     parts.extensions.get::<Entry>().expect("it comes with the pass").confirm();
     let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
@@ -238,6 +236,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
     let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
     let (is_question, is_other) = (matches!(kind, Kind::Question(_)), matches!(kind, Kind::Other));
+    let only_reads = parts.method == Method::GET;
     let entry = Entry::new(&parts.method, &parts.uri, !is_other);
     parts.extensions.insert(entry.clone());
     // A token that is newer than this node's view is admitted once it has been confirmed.
@@ -266,6 +265,10 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         error = revoked => ApiError::from(error).into_response(),
         busy = ended => ApiError::from(busy).into_response(),
     };
+    // A change that is made from what was read names this, and so undoes none that came in between.
+    if let Some(revision) = pass.revision.get().filter(|_| only_reads) {
+        response.headers_mut().insert(LEDGER_REVISION, revision.0.into());
+    }
     let sending = match entry.record(&mut response, PART_BYTES).await {
         Ok(sending) => sending,
         Err(error) => return error.into_response(),
@@ -273,8 +276,6 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
     let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
-    // The engine ends its own streams. An admin's whole replies stand, since one may bring that admin's new token.
-    let is_revocable = is_question || is_other == bytes.is_none();
     // Much of a large reply's work is still to do. Were the next begun now, such replies would pile up behind the turns.
     let turn = turn.filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES)).map(|turn| {
         let mut keeper = JoinSet::new();
@@ -282,79 +283,8 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         keeper
     });
     let meters = if bytes.is_none() { std::mem::take(&mut *pass.meters.lock()) } else { Vec::new() };
-    let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
-    response.map(|body| {
-        Body::new(Reply {
-            body,
-            rest: Bytes::new(),
-            revocable,
-            sending,
-            in_use,
-            _held: [open, unread],
-            _meters: meters,
-            _turn: turn,
-        })
-    })
-}
-
-/// A reply's body, with what it holds until the client has read it.
-struct Reply {
-    body: Body,
-    /// Of the body's last frame.
-    rest: Bytes,
-    revocable: Option<(Arc<Node>, User)>,
-    sending: Sending,
-    in_use: InUse,
-    _held: [Held; 2],
-    _meters: Vec<Meter>,
-    _turn: Option<JoinSet<()>>,
-}
-
-type Polled = Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>>;
-
-impl Reply {
-    fn poll_part(&mut self, context: &mut Context<'_>) -> Polled {
-        if let Some((node, user)) = &self.revocable
-            && !node.ledger.view().access.is_current(user)
-        {
-            return Poll::Ready(Some(Err(axum::Error::new(query::revocation(&node.ledger.view(), user)))));
-        }
-        if self.rest.is_empty() {
-            match ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| frame.map(Frame::into_data)) {
-                Some(Ok(Ok(data))) => self.rest = data,
-                Some(Ok(Err(trailers))) => return Poll::Ready(Some(Ok(trailers))),
-                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
-                None => return Poll::Ready(None),
-            }
-        }
-        let part =
-            if self.rest.len() > PART_BYTES { self.rest.split_to(PART_BYTES) } else { std::mem::take(&mut self.rest) };
-        Poll::Ready(Some(Ok(Frame::data(part))))
-    }
-}
-
-impl HttpBody for Reply {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled {
-        self.in_use.progress();
-        let part = ready!(self.poll_part(context));
-        let is_over = part.is_none() || self.is_end_stream();
-        match &part {
-            Some(Err(error)) => self.sending.end(Err(error.to_string())),
-            _ if self.rest.is_empty() => self.sending.caught_up(is_over),
-            _ => {}
-        }
-        Poll::Ready(part)
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.rest.is_empty() && self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        let rest = self.rest.len() as u64;
-        self.body.size_hint().exact().map_or_else(SizeHint::new, |exact| SizeHint::with_exact(exact + rest))
-    }
+    // The reply to a change stands, since that change may be what has ended its sender's token.
+    let is_receipt = is_other && !only_reads && bytes.is_some_and(|bytes| bytes <= PART_BYTES as u64);
+    let reader = (!is_receipt && response.status().is_success()).then_some((node, user));
+    reply::send(response, reader, sending, in_use, (open, unread, meters, turn))
 }

@@ -9,7 +9,7 @@ mod spool;
 pub use spool::{Spool, Spooled};
 
 use super::error::{ApiError, Result};
-use api::export::failure_line;
+use api::export::{end_of_row, failure_line, has_open_quote};
 use axum::Extension;
 use axum::body::Body;
 use axum::http::Version;
@@ -90,6 +90,17 @@ impl Export {
         ([(CONTENT_TYPE, content_type)], length.map(|length| [(CONTENT_LENGTH, length)]), Extension(end), body)
             .into_response()
     }
+}
+
+/// Whether `response` is a file whose length is not known.
+pub fn is_streamed(response: &Response) -> bool {
+    response.extensions().get::<Ending>().is_some() && !response.headers().contains_key(CONTENT_LENGTH)
+}
+
+/// What follows in place of the rest of a streamed file, whose last part was sent only as far as `begun`.
+pub fn cut(begun: &[u8], error: ApiError) -> Body {
+    let row_end = (!begun.is_empty()).then(|| Ok(Bytes::from_static(end_of_row(has_open_quote(begun)))));
+    Body::from_stream(stream::iter(row_end).chain(break_off(error)).map_err(|error| error.message))
 }
 
 /// The failure's line, and then the error that makes the server break the transfer off.

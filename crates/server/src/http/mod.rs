@@ -27,6 +27,7 @@ mod periods;
 mod question;
 mod reconcile;
 mod registries;
+mod reply;
 mod request;
 mod series;
 mod sessions;

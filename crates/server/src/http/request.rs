@@ -69,7 +69,7 @@ impl FromRequestParts<Arc<Node>> for Caller {
             node.ledger.confirmed_view().await?
         };
         let caller = Self::identify(view, &parts.headers)?;
-        super::admitting::take_turn(node, parts, &caller.user).await.map(|()| caller)
+        super::admitting::take_turn(node, parts, &caller).await.map(|()| caller)
     }
 }
 
