@@ -174,16 +174,23 @@ async fn no_route_makes_more_of_a_body_than_its_sender_may_hold() -> Result<()> 
     let (status, reply) = send(&world, "POST /v1/sql", token, values(r#"{"at": [@,@,@,@,@,@,@,@]}"#)).await?;
     assert!(status == 422 && reply.contains("1024 MiB of memory"), "{status} {reply:.300}");
 
-    // An upload that never ends is charged for its lines, and leaves its sender 130 MiB.
-    let mut unfinished = Begun::new(&world, "POST /v1/funds", token, &format!("Content-Length: {}", 20 * MIB)).await?;
-    unfinished.0.write_all(&vec![b'\n'; 9_000_000]).await?;
     let is_refused = async |call: &str, body| {
         let (status, reply) = send(&world, &filled_in(call), token, body).await?;
         ensure!(status == 503 && reply.contains("you hold all the"), "{call}: {status} {reply:.300}");
         Ok(())
     };
     let nearly_fitting = "{".repeat(135 * MIB / 640);
-    until("the upload to be charged", || is_refused("POST /v1/abis", nearly_fitting.clone())).await?;
+    // An upload that never ends is charged for its lines, and leaves its sender 130 MiB.
+    // Of two requests that do not fit together, the one that asks last is refused. That may be the upload.
+    let _unfinished = loop {
+        let mut begun = Begun::new(&world, "POST /v1/funds", token, &format!("Content-Length: {}", 20 * MIB)).await?;
+        begun.0.write_all(&vec![b'\n'; 9_000_000]).await?;
+        let charged = until("the upload to be charged", || is_refused("POST /v1/abis", nearly_fitting.clone()));
+        tokio::select! {
+            status = begun.status() => assert_eq!(status?, 503, "the upload has ended"),
+            charged = charged => break charged.map(|()| begun)?,
+        }
+    };
     for (call, takes) in routes() {
         let Much(_, bodies) = takes else { continue };
         for body in bodies {
