@@ -6,7 +6,7 @@ use accounts::{Family, Leg, Upkeep, UpkeepConfig};
 use bytes::Bytes;
 use corvid::{Address, Span};
 use ingest::Parts;
-use ledger::runs::RunChange;
+use ledger::runs::{RunChange, Summed};
 use ledger::{Abi, Command, CopyName, DecoderVersion, File, Grant, Ledger, State, Task, Work};
 use runs::MergePolicy;
 use serde_json::json;
@@ -56,6 +56,11 @@ fn runs(view: &State) -> usize {
     view.accounts.of(Family::Balances).by_id.len()
 }
 
+/// Whether every block has a run, and no merge is under way or due, however small.
+fn is_at_rest(view: &State) -> bool {
+    covers(view, BLOCKS) && accounts::backlog(view) == 0 && runs::is_merged::<Upkeep>(view, &eager().merges)
+}
+
 /// Each run has exactly the legs that the chain has in its blocks.
 async fn holds_the_chains_legs(rig: &Rig, store: &MemoryStore, view: &State) {
     for (family, runs) in view.accounts.iter() {
@@ -85,8 +90,24 @@ async fn backfill_waits_for_memory_rather_than_read_its_legs_again_and_merging_k
     let rig = history().await;
     let store = apart(&rig);
     run(&rig, eager(), &store);
-    let is_done = |view: &State| covers(view, BLOCKS) && runs(view) < 5 && accounts::backlog(view) == 0;
-    holds_the_chains_legs(&rig, &store, &*rig.until("merged", is_done).await).await;
+    let view = rig.until("merged", is_at_rest).await;
+    // How many runs are left depends on how many each merge found. But none is left that a merge would triple.
+    let mut sizes = Vec::from_iter(view.accounts.of(Family::Balances).by_id.values().map(|run| run.checksum.entries()));
+    sizes.sort_unstable();
+    assert!((0..sizes.len()).all(|nth| sizes[..=nth].iter().sum::<u64>() < 3 * sizes[nth]), "{sizes:?}");
+    holds_the_chains_legs(&rig, &store, &view).await;
+}
+
+#[tokio::test]
+async fn runs_that_are_all_there_when_merging_begins_become_one() {
+    let rig = history().await;
+    let store = apart(&rig);
+    run(&rig, unmerged(), &store);
+    assert_eq!(runs(&*rig.until("indexed history", |view| covers(view, BLOCKS)).await), 16);
+    Upkeep::start(eager(), rig.ledger.clone(), store.clone());
+    let view = rig.until("merged", is_at_rest).await;
+    assert_eq!(runs(&view), 1);
+    holds_the_chains_legs(&rig, &store, &view).await;
 }
 
 #[tokio::test]
