@@ -155,7 +155,7 @@ async fn a_full_disk_is_an_error_whatever_a_check_has_found_and_a_closed_pipe_is
     world.client().upload("/v1/funds", &[], format!("fund,wallet\nOak,0x{wallet}\n").into()).await?.ok()?;
     let books = site.write("books.csv", &format!("fund,token,amount\nOak,0x{token},5\n"))?;
     let reconcile = ["reconcile", books.to_str().context("a path")?, "--unit=base", "--at=1279", "--format=csv"];
-    for words in [&[&reconcile[..], &["--save=year"]].concat()[..], &["breaks", "list", "--new"]] {
+    for words in [&[&reconcile[..], &["--save=year"]].concat()[..], &["breaks", "list", "year", "--new"]] {
         let run = async |out: Stdio| {
             let mut command = Command::new(&site.binary);
             command.args(words).args(["--url", world.client().url(), "--token", &manifest.token]);
