@@ -2,7 +2,7 @@
 
 use crate::halt::Halt;
 use crate::types::{Applied, AppliedState, Ballot, Encoded, MemberId, MemberInfo};
-use ledger::{Generation, Heartbeat, NodeName};
+use ledger::{Generation, Heartbeat, NodeName, Revision};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, SystemTime};
 
@@ -55,7 +55,8 @@ pub enum Answer {
     Applied(Applied),
     Clock(SystemTime),
     Read(Box<AppliedState>),
-    Heard,
+    /// With the leader's revision.
+    Heard(Revision),
     Position(Box<Position>),
     Elsewhere(Option<Lead>),
     Problem(Option<String>),

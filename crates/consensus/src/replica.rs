@@ -10,6 +10,9 @@ use std::sync::{Arc, Weak};
 use tokio::sync::watch;
 
 /// The most recent requests that are kept for mirrors, in number and in bytes. One further behind gets a snapshot.
+///
+/// Those after a snapshot that was sent are kept in any number, and in as many bytes as it has. Its mirror would otherwise
+/// need another when it has come, and on a narrow link would never get past that.
 const RECENT_REQUESTS: usize = 30_000;
 const RECENT_BYTES: usize = 64 << 20;
 
@@ -33,6 +36,10 @@ struct History {
     /// The last of them made the newest state.
     requests: VecDeque<Encoded>,
     bytes: usize,
+    /// How many requests have been remembered in all, and how many had been at each snapshot whose successors are kept.
+    count: usize,
+    sent_at: VecDeque<usize>,
+    state_bytes: usize,
     /// The views that may still be held, oldest first.
     views: VecDeque<(Revision, Weak<State>)>,
     /// What led to the first state of this generation, on its founder: the revision before, the requests, and that after.
@@ -57,6 +64,17 @@ impl Replica {
 
     pub fn view(&self) -> View {
         self.newest.borrow().clone()
+    }
+
+    /// The same for a snapshot. A member then keeps the requests that follow it for longer.
+    pub fn view_to_send(&self) -> View {
+        let History { count, sent_at, .. } = &mut *self.history.lock();
+        sent_at.extend(self.is_member.then_some(*count));
+        self.view()
+    }
+
+    pub fn note_state_bytes(&self, bytes: usize) {
+        self.history.lock().state_bytes = bytes;
     }
 
     pub fn revision(&self) -> Revision {
@@ -91,7 +109,7 @@ impl Replica {
         let Some(news @ 1..) = state.revision.0.checked_sub(self.revision().0) else { return };
         let first_new = applied.len().checked_sub(news as usize);
         if first_new.is_none() {
-            (history.requests, history.bytes) = Default::default();
+            (history.requests, history.bytes, history.sent_at) = Default::default();
         }
         for request in &applied[first_new.unwrap_or(0)..] {
             history.remember(request.clone(), self.most_requests);
@@ -161,10 +179,18 @@ impl History {
     }
 
     fn remember(&mut self, request: Encoded, most_requests: usize) {
-        self.bytes += request.0.len();
+        let weight = |request: &Encoded| size_of::<Encoded>() + request.0.len();
+        (self.bytes, self.count) = (self.bytes + weight(&request), self.count + 1);
         self.requests.push_back(request);
-        while self.requests.len() > most_requests || self.bytes > RECENT_BYTES {
-            self.bytes -= self.requests.pop_front().map_or(0, |oldest| oldest.0.len());
+        loop {
+            let dropped = self.count - self.requests.len();
+            self.sent_at.retain(|&sent_at| sent_at >= dropped);
+            let is_spare = match self.sent_at.front() == Some(&dropped) {
+                true => self.bytes > RECENT_BYTES.max(self.state_bytes),
+                false => self.bytes > RECENT_BYTES || self.requests.len() > most_requests,
+            };
+            let Some(oldest) = self.requests.pop_front_if(|_| is_spare) else { return };
+            self.bytes -= weight(&oldest);
         }
     }
 }
@@ -194,4 +220,31 @@ pub async fn advance(
     let (next, results) = tokio::task::spawn_blocking(work).await??;
     *state = next;
     Ok(results)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn commit(replica: &Replica, count: usize, bytes: usize) {
+        let mut state = State::default();
+        state.revision = Revision(replica.revision().0 + count as u64);
+        replica.publish(&state, &vec![Encoded(vec![0; bytes].into()); count]);
+    }
+
+    #[test]
+    fn the_requests_after_a_snapshot_are_kept_while_it_is_on_its_way_unless_they_outweigh_it() {
+        let replica = Replica::new(true);
+        commit(&replica, 10, 1);
+        let sent = replica.view_to_send().revision;
+        replica.note_state_bytes(2 * RECENT_BYTES);
+        let is_kept = || [Revision(0), sent].map(|seen| replica.requests_after(seen).is_some());
+        commit(&replica, 3 * RECENT_REQUESTS, 1);
+        assert_eq!(is_kept(), [false, true]);
+        commit(&replica, 3, RECENT_BYTES / 2);
+        assert_eq!(is_kept(), [false, true]);
+        commit(&replica, 1, RECENT_BYTES / 2);
+        assert_eq!(is_kept(), [false, false]);
+        assert!(replica.history.lock().bytes <= RECENT_BYTES);
+    }
 }

@@ -6,7 +6,10 @@ use crate::client::reads::Confirmed;
 use crate::messages::{Answer, Ask, Deadline, READ_PATIENCE, SUBMIT_PATIENCE, timeout_for};
 use crate::types::Encoded;
 use async_trait::async_trait;
-use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
+use ledger::{
+    Command, HEARTBEAT_INTERVAL, Heartbeat, Incarnation, Ledger, LedgerError, Outcome, Refusal, Request, Revision,
+    View, Vitals,
+};
 use net::{CallError, Transfer};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
@@ -273,6 +276,9 @@ impl Consensus {
                 local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address));
             }
         }
+        if let Answer::Heard(revision) = answer {
+            local.note_heard(revision);
+        }
         Some(answer)
     }
 
@@ -298,7 +304,9 @@ impl Consensus {
             let told = lead.as_ref().filter(|_| !self.local.is_displaced.load(Ordering::Relaxed));
             self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
             self.local.vitals.set_cut_from_leader(self.local.leader.detour().is_some());
-            let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
+            // The leader lets a member join once it hears the new incarnation, and Raft then brings the view by itself.
+            let (incarnation, oldest_view) = (*self.local.registered.lock(), self.local.replica.oldest_view());
+            let heartbeat = Heartbeat { incarnation, ..self.local.vitals.heartbeat(oldest_view) };
             if let Some(lead) = told.filter(|_| self.local.leader.needs_detour()) {
                 forwarded.send(&self, lead, heartbeat.clone());
             }
@@ -319,15 +327,27 @@ impl Consensus {
         tokio::spawn(async move { timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await.ok()? })
     }
 
+    /// Returns once the view has it. It is one request however long that takes, since each would count as a start.
+    async fn register(&self) -> Result<Incarnation, Refusal> {
+        let request = Request { id: rand::random(), command: Command::Register(self.local.node.clone()) };
+        let ask = Ask::Submit(Encoded(request.encode().into()), None);
+        let Answer::Applied((result, revision)) = self.ask_leader(ask, timeout_for(0)).await else {
+            unreachable!("a request is answered with a result")
+        };
+        let Outcome::Registered(incarnation) = result? else { unreachable!("a registration gives an incarnation") };
+        *self.local.registered.lock() = incarnation;
+        self.local.replica.demand(revision).await;
+        Ok(incarnation)
+    }
+
     /// Registers this process, and again if a new generation lacks that or another process of its node has come and gone.
     pub(crate) async fn stay_registered(self: Arc<Self>) {
         let (node, vitals) = (&self.local.node, &self.local.vitals);
         let listed = || self.view().nodes.get(&node.name).map(|listed| (listed.incarnation, listed.health.up));
         loop {
-            match self.submit(Command::Register(node.clone())).await {
-                Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
-                Err(LedgerError::Refused(refusal)) => return tracing::error!(%refusal, "this node takes no part"),
-                _ => continue,
+            match self.register().await {
+                Ok(incarnation) => vitals.set_incarnation(incarnation),
+                Err(refusal) => return tracing::error!(%refusal, "this node takes no part"),
             }
             if self.local.is_displaced.swap(false, Ordering::Relaxed) {
                 vitals.set_problem(DISPLACED_KEY, None);

@@ -7,7 +7,7 @@
 
 use crate::node::LocalNode;
 use crate::node::incoming::{Cursor, Ending, Piece};
-use crate::node::relays::{Relays, SHARED_FOR};
+use crate::node::relays::{Need, Relays, SHARED_FOR, Ticket};
 use crate::types::Encoded;
 use bytes::Bytes;
 use corvid::B256;
@@ -60,7 +60,18 @@ pub enum Asks {
     /// Any member, for a snapshot if need be.
     Member,
     /// The mirror that it was sent to, for one message.
-    Relay,
+    Relay(Ticket),
+}
+
+impl Asks {
+    pub fn ticket(self) -> Option<Ticket> {
+        if let Self::Relay(ticket) = self { Some(ticket) } else { None }
+    }
+
+    /// A relay gives no whole state for requests that it lacks, since the member has those.
+    fn takes_snapshot(self) -> bool {
+        self == Self::Member || self.ticket().is_some_and(|ticket| ticket.need == Need::Snapshot)
+    }
 }
 
 impl net::Call for Follow {
@@ -129,7 +140,7 @@ struct Outlet {
     /// When the next large message may leave. The lock is fair, so it is also their queue.
     free_at: Mutex<Instant>,
     snapshot: Mutex<Option<Update>>,
-    relays: Relays,
+    relays: parking_lot::Mutex<Relays>,
     /// By each feed's ID, the revision that its mirror is waiting for.
     feeds: parking_lot::Mutex<BTreeMap<u64, watch::Sender<Revision>>>,
 }
@@ -177,11 +188,13 @@ impl Subscriber {
 
     /// `None` sends the mirror elsewhere.
     async fn next(&mut self) -> Option<Vec<Piece>> {
-        let (LocalNode { replica, incoming, .. }, seen) = (&*self.outlet.local, self.follow.seen);
+        let (LocalNode { replica, incoming, ticket, .. }, Follow { seen, asks, .. }) =
+            (&*self.outlet.local, &self.follow);
+        let (seen, asks) = (*seen, *asks);
         let idle = Some(vec![(Bytes::new(), Ending::More)]);
         // Two generations that have one number also have the same revisions.
         let (own, theirs) = (replica.view().record.generation, self.follow.generation);
-        if self.is_over || (own.number == theirs.number && own != theirs) || !self.outlet.serves(self.follow.asks) {
+        if self.is_over || (own.number == theirs.number && own != theirs) || !self.outlet.serves(asks) {
             return None;
         }
         if !self.large.is_empty() {
@@ -191,36 +204,39 @@ impl Subscriber {
         let is_relaying = self.relayed.has_begun();
         tokio::select! {
             biased;
-            piece = incoming.next_piece(seen, &mut self.relayed), if self.follow.asks == Asks::Relay => {
+            piece = incoming.next_piece(seen, &mut self.relayed), if asks.ticket().is_some() && asks.takes_snapshot() => {
                 self.is_over = piece.1 == Ending::Snapshot;
                 take_turn(&mut *self.outlet.free_at.lock().await, piece.0.len()).await;
                 return Some(vec![piece]);
             }
             _ = replica.reach(seen.next()), if !is_relaying => {}
-            () = sleep(IDLE_INTERVAL) => return idle,
+            () = sleep(IDLE_INTERVAL) => {
+                return idle.filter(|_| asks.ticket().is_none_or(|theirs| theirs.may_wait_behind(*ticket.lock())));
+            }
         }
         if Instant::now() < self.not_before {
             timeout_at(self.not_before, self.demanded.wait_for(|&demanded| demanded > seen)).await.ok();
         }
         self.not_before = Instant::now() + BATCH_SPACING * self.outlet.feeds.lock().len() as u32;
-        match replica.requests_after(seen) {
+        let (need, end) = match replica.requests_after(seen) {
             Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= LARGE_BYTES => {
                 return Some(self.send(Update::of_requests(seen, &requests)?));
             }
-            None if self.follow.asks == Asks::Follower => return None,
-            _ => {}
-        }
-        let place = |address: &String| self.outlet.relays.place(address, seen, replica.revision());
-        if let Some(relay) = self.follow.address.as_ref().and_then(place) {
+            Some(requests) => (Need::Requests, Revision(seen.0 + requests.len() as u64)),
+            None if asks.takes_snapshot() => (Need::Snapshot, replica.revision()),
+            None => return None,
+        };
+        let place = |address: &String| self.outlet.relays.lock().place(address, need, seen..end);
+        if let Some(referral) = self.follow.address.as_ref().and_then(place) {
             self.is_over = true;
-            return Some(vec![(relay.into(), Ending::Referral)]);
+            return Some(vec![(postcard::to_stdvec(&referral).ok()?.into(), Ending::Referral)]);
         }
-        self.large.spawn(self.outlet.clone().in_turn(seen));
+        self.large.spawn(self.outlet.clone().in_turn(seen, asks));
         idle
     }
 
     fn send(&mut self, update: Update) -> Vec<Piece> {
-        (self.follow.seen, self.is_over) = (update.revision, self.follow.asks == Asks::Relay);
+        (self.follow.seen, self.is_over) = (update.revision, self.follow.asks.ticket().is_some());
         update.in_pieces()
     }
 }
@@ -232,16 +248,17 @@ impl Outlet {
         match asks {
             Asks::Follower => local.is_in_touch() && !leads(),
             Asks::Member => local.is_in_touch(),
-            Asks::Relay => true,
+            Asks::Relay(_) => true,
         }
     }
 
     /// The large message for a mirror that has `seen`, once those before it have had their time on the link.
-    async fn in_turn(self: Arc<Self>, seen: Revision) -> Option<Update> {
+    async fn in_turn(self: Arc<Self>, seen: Revision, asks: Asks) -> Option<Update> {
         let mut free_at = self.free_at.lock().await;
         let update = match self.local.replica.requests_after(seen) {
             Some(requests) => spawn_blocking(move || Update::of_requests(seen, &requests)).await.ok()??,
-            None => self.snapshot(seen).await?,
+            None if asks.takes_snapshot() => self.snapshot(seen).await?,
+            None => return None,
         };
         take_turn(&mut free_at, update.bytes.len()).await;
         Some(update)
@@ -259,8 +276,9 @@ impl Outlet {
     async fn snapshot(self: &Arc<Self>, seen: Revision) -> Option<Update> {
         let (mut kept, replica) = (self.snapshot.lock().await, &self.local.replica);
         if kept.as_ref().is_none_or(|kept| kept.revision <= seen || replica.requests_after(kept.revision).is_none()) {
-            let state = State::clone(&replica.view());
+            let state = State::clone(&replica.view_to_send());
             *kept = spawn_blocking(move || Update::of_state(&state)).await.ok()?;
+            kept.as_ref().inspect(|kept| replica.note_state_bytes(kept.bytes.len()));
             let this = self.clone();
             tokio::spawn(async move {
                 sleep(SHARED_FOR).await;

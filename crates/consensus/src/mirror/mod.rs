@@ -9,6 +9,7 @@ use crate::client::Consensus;
 use crate::mirror::feed::{Asks, Follow, Hurry};
 use crate::node::LocalNode;
 use crate::node::incoming::Ending;
+use crate::node::relays::Referral;
 use crate::replica;
 use futures::{StreamExt, future::OptionFuture};
 use ledger::{State, stored::Versioned};
@@ -23,10 +24,10 @@ const PATIENCE: Duration = Duration::from_millis(700);
 /// Each message takes a tenth off again.
 const MAX_PATIENCE: Duration = Duration::from_secs(6);
 
-/// How long a relay may have nothing to pass on. It may be cut off from the members, or be waiting for this mirror.
+/// How long a relay may have nothing to pass on. It may be cut off from the members.
 const RELAY_PATIENCE: Duration = Duration::from_secs(8);
 
-/// How often a relay may begin a snapshot. Two that were sent to each other would pass a beginning back and forth for good.
+/// How often a relay may begin a snapshot. Its own feed may keep breaking.
 const RELAYED_BEGINNINGS: usize = 3;
 
 /// How long a feed has to bring a revision that someone is waiting for, before it is told to hurry.
@@ -41,14 +42,14 @@ const LEADERLESS_INTERVAL: Duration = Duration::from_secs(1);
 struct Mirror {
     consensus: Arc<Consensus>,
     patience: Duration,
-    /// False from a referral, or from leaving a feed, until the next message that brings something. Others may have been
-    /// sent to this mirror meanwhile, and it must not be sent to them.
+    /// False from a referral, or from leaving a feed, until the next message that brings something. So a relay that fails
+    /// costs one wait, and those that were sent to this mirror meanwhile need not leave it.
     takes_referrals: bool,
 }
 
 /// Where a feed that has ended leaves a mirror to turn.
 enum Turn {
-    Relay(String),
+    Relay(Referral),
     Member(String),
 }
 
@@ -93,9 +94,11 @@ impl Mirror {
                 while let Some(turn) = self.follow(&member, asks).await {
                     match turn {
                         Turn::Member(other) => member = other,
-                        Turn::Relay(relay) => {
+                        Turn::Relay(Referral { relay, ticket }) => {
                             self.takes_referrals = false;
-                            self.follow(&relay, Asks::Relay).await;
+                            *local.ticket.lock() = Some(ticket);
+                            self.follow(&relay, Asks::Relay(ticket)).await;
+                            *local.ticket.lock() = None;
                         }
                     }
                 }
@@ -111,7 +114,7 @@ impl Mirror {
         let (local, id) = (self.consensus.local.clone(), rand::random());
         let followed = tokio::select! {
             followed = self.try_follow(address, asks, id) => followed,
-            never = keep_hurrying(&local, address, id), if asks != Asks::Relay => match never {},
+            never = keep_hurrying(&local, address, id), if asks.ticket().is_none() => match never {},
         };
         followed.inspect_err(|error| tracing::debug!(address, error, "the ledger's feed broke")).ok().flatten()
     }
@@ -134,7 +137,7 @@ impl Mirror {
             let next = tokio::select! {
                 biased;
                 next = timeout(self.patience, pieces.next()) => next,
-                other = self.consensus.replacement_for(address), if asks != Asks::Relay => {
+                other = self.consensus.replacement_for(address), if asks.ticket().is_none() => {
                     tracing::debug!(address, other, "the ledger's feed holds up a reader, so this node turns to another");
                     self.takes_referrals = false;
                     return Ok(Some(Turn::Member(other)));
@@ -150,7 +153,7 @@ impl Mirror {
             self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
             if let Ending::SnapshotBegins(revision) = ending {
                 beginnings += 1;
-                if asks == Asks::Relay && beginnings > RELAYED_BEGINNINGS {
+                if asks.ticket().is_some() && beginnings > RELAYED_BEGINNINGS {
                     break;
                 }
                 whole.clear();
@@ -163,9 +166,9 @@ impl Mirror {
                 last_bytes = Instant::now();
             }
             match ending {
-                Ending::More if asks == Asks::Relay && last_bytes.elapsed() > RELAY_PATIENCE => break,
+                Ending::More if asks.ticket().is_some() && last_bytes.elapsed() > RELAY_PATIENCE => break,
                 Ending::More | Ending::SnapshotBegins(_) => {}
-                Ending::Referral => relay = Some(String::from_utf8(std::mem::take(&mut whole).concat())?),
+                Ending::Referral => relay = Some(postcard::from_bytes(&std::mem::take(&mut whole).concat())?),
                 Ending::Requests => {
                     let requests = postcard::from_bytes(&std::mem::take(&mut whole).concat())?;
                     replica::advance(&local.replica, &mut state, requests).await?;
@@ -182,7 +185,7 @@ impl Mirror {
                 }
             }
             self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
-            if self.takes_referrals && follow.address.is_none() && asks != Asks::Relay {
+            if self.takes_referrals && follow.address.is_none() && asks.ticket().is_none() {
                 // A new feed tells the member so.
                 return Ok(Some(Turn::Member(address.into())));
             }

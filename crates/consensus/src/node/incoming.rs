@@ -16,7 +16,7 @@ pub enum Ending {
     /// Nothing: they were part of a snapshot that broke off, if there are any. One of this revision follows.
     SnapshotBegins(Revision),
     Snapshot,
-    /// The address of a mirror to ask for the next message. The feed ends here.
+    /// A [`Referral`](crate::node::relays::Referral) to the mirror that is to be asked for the next message. The feed ends here.
     Referral,
 }
 

@@ -3,6 +3,7 @@
 pub mod dispute;
 pub mod finder;
 pub mod incoming;
+pub mod lag;
 pub mod one_archive;
 pub mod owner;
 pub mod relays;
@@ -46,7 +47,12 @@ pub struct LocalNode {
     pub has_joined: AtomicBool,
     /// Whether a later process has registered under its name, and is up.
     pub is_displaced: AtomicBool,
+    /// The incarnation that the leader last gave it. Its view may not have that yet.
+    pub registered: Mutex<Incarnation>,
+    pub lag: Mutex<lag::Lag>,
     pub incoming: Incoming,
+    /// Set while its mirror waits for a relay.
+    pub ticket: Mutex<Option<relays::Ticket>>,
     /// The members that have asked for its standing, and where they said that they are.
     pub callers: Mutex<BTreeMap<NodeName, MemberInfo>>,
     /// It knows that the generations up to this number are over.

@@ -108,13 +108,13 @@ impl LocalNode {
                 leading.heard.insert(heartbeat.node.clone(), Instant::now());
                 leading.claims.extend(id.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
                 leading.detector.hear(heartbeat, leading.began.elapsed());
-                member.is_in_touch().then_some(Answer::Heard)
+                member.is_in_touch().then(|| Answer::Heard(self.replica.revision()))
             }
             Ask::ForwardedBeat(heartbeat) => {
                 let mut leading = member.leader_state.lock();
                 let leading = leading.as_mut()?;
                 leading.detector.hear(heartbeat, leading.began.elapsed());
-                member.is_in_touch().then_some(Answer::Heard)
+                member.is_in_touch().then(|| Answer::Heard(self.replica.revision()))
             }
             Ask::WhoLeads | Ask::Position | Ask::Problem | Ask::Forward(..) => None,
         }

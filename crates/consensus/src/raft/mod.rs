@@ -4,6 +4,7 @@ mod abdication;
 pub mod leader;
 pub mod membership;
 pub mod proposals;
+pub mod purging;
 mod recorder;
 mod succession;
 mod suspicion;

@@ -3,18 +3,17 @@
 use crate::mirror::feed;
 use crate::node::{LocalMember, LocalNode, Phase, Raft};
 use crate::raft::leader::PROBLEM_KEY;
-use crate::raft::{membership, transport};
+use crate::raft::{membership, purging::keep_log_short, transport};
 use crate::rejoin::founding::{Founded, LONGEST_INTERVAL, SURVEY_INTERVAL, Start};
 use crate::rejoin::survey::{self, Surveyor};
 use crate::rule::Decision;
 use crate::storage::folder::Folder;
 use crate::storage::machine::Machine;
 use crate::storage::read_errors::is_failed_read;
-use crate::types::{LogId, MemberId, Metrics, new_member_id};
+use crate::types::{MemberId, new_member_id};
 use ledger::Generation;
 use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
-use openraft::async_runtime::WatchReceiver;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -29,12 +28,6 @@ const ELECTION_TIMEOUT_MAX_MS: u64 = 700;
 
 /// Entries between snapshots. It bounds the replay at a start.
 const SNAPSHOT_INTERVAL: u64 = 10_000;
-
-/// Entries kept behind a snapshot, so that a member that was away briefly needs none.
-const ENTRIES_KEPT: u64 = 10_000;
-
-/// A log with more, which is all in memory, is cut to half of this.
-const MOST_LOG_BYTES: usize = 256 << 20;
 
 /// The pause before a member that stopped is started again.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
@@ -243,22 +236,6 @@ async fn drop_trust(local: &LocalNode, member: &LocalMember, folder: &Folder) ->
     }
 }
 
-/// Raft itself only counts entries.
-async fn keep_log_short(member: &LocalMember, raft: &Raft) -> Infallible {
-    loop {
-        sleep(LONGEST_INTERVAL).await;
-        let last = member.log.last_beyond(MOST_LOG_BYTES).and_then(|_| member.log.last_beyond(MOST_LOG_BYTES / 2));
-        let Some(last) = last else { continue };
-        let Metrics { snapshot, last_applied, .. } = *raft.metrics().borrow_watched();
-        let has_reached = |id: Option<LogId>| id.is_some_and(|id| id.index >= last);
-        if has_reached(snapshot) {
-            raft.trigger().purge_log(last).await.ok();
-        } else if has_reached(last_applied) {
-            raft.trigger().snapshot().await.ok();
-        }
-    }
-}
-
 fn raft_config() -> Arc<openraft::Config> {
     let config = openraft::Config {
         cluster_name: "ledger".into(),
@@ -266,7 +243,8 @@ fn raft_config() -> Arc<openraft::Config> {
         election_timeout_min: ELECTION_TIMEOUT_MIN_MS,
         election_timeout_max: ELECTION_TIMEOUT_MAX_MS,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
-        max_in_snapshot_log_to_keep: ENTRIES_KEPT,
+        // `keep_log_short` purges.
+        max_in_snapshot_log_to_keep: u64::MAX,
         backoff: Some("25ms 50ms 100ms ...200ms".into()),
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),

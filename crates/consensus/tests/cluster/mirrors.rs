@@ -4,7 +4,7 @@ use crate::replication::commit_until;
 use crate::rig::{Cluster, DEADLINE, eventually};
 use futures::StreamExt;
 use ledger::{Generation, Ledger, Revision, State, stored::Versioned};
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::mpsc, time::Duration};
 
 /// A cluster of one member and a stopped mirror, node 1, which has saved a state with the mark in it.
 fn with_a_saved_state(revision: u64) -> (Cluster, PathBuf, u64) {
@@ -88,7 +88,15 @@ fn new_mirrors_pass_a_snapshot_of_many_pieces_down_their_tree() {
 
 /// A mirror's call for a feed: its ID, what it has seen, what kind of node it asks, and where it would pass a snapshot on.
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Follow(u64, Revision, Generation, u8, Option<String>);
+struct Follow(u64, Revision, Generation, Asks, Option<String>);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Asks {
+    Follower,
+    Member,
+    /// With a ticket's number, and whether a snapshot is needed.
+    Relay(u128, bool),
+}
 
 impl net::Call for Follow {
     const NAME: &'static str = "ledger.follow";
@@ -102,27 +110,86 @@ enum Ending {
     SnapshotBegins(Revision),
 }
 
-/// So does a relay that has been sent to the very mirror which it feeds.
-#[test]
-fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
-    let mut cluster = Cluster::running(1);
-    let _relay = cluster.node(0).block_on(async {
+/// A relay to which node 0 sends the next new mirror. It repeats `piece` for good, and passes on each call that it gets.
+fn useless_relay(cluster: &Cluster, piece: fn() -> (Vec<u8>, Ending)) -> (net::Server, mpsc::Receiver<Follow>) {
+    let (seen, calls) = mpsc::channel();
+    cluster.node(0).block_on(async {
         let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::default());
-        routes.handle_stream(|_: Follow| {
-            futures::stream::repeat(()).then(async |()| {
+        routes.handle_stream(move |call: Follow| {
+            seen.send(call).ok();
+            futures::stream::repeat(()).then(move |()| async move {
                 tokio::time::sleep(Duration::from_millis(10)).await;
-                (Vec::new(), Ending::SnapshotBegins(Revision(1)))
+                piece()
             })
         });
         let relay = routes.serve(listener, &cluster.credentials).unwrap();
-        let first = Follow(0, Revision(0), Generation::default(), 1, Some(address));
+        let first = Follow(0, Revision(0), Generation::default(), Asks::Member, Some(address));
         let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(0), &first, DEADLINE);
         while !matches!(feed.next().await.unwrap().unwrap(), (_, Ending::SnapshotBegins(_))) {}
-        relay
-    });
+        (relay, calls)
+    })
+}
+
+#[test]
+fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
+    let mut cluster = Cluster::running(1);
+    let _relay = useless_relay(&cluster, || (Vec::new(), Ending::SnapshotBegins(Revision(1))));
     let (mirror, mark) = (cluster.add(false), cluster.write(0));
     cluster.start(mirror);
     cluster.assert_holds(mirror, &[mark]);
+}
+
+/// A running member, and a new node whose mirror is sent a byte at a time for good. It gives the mirror's ticket.
+fn with_a_stuck_mirror() -> (Cluster, net::Server, u128) {
+    let mut cluster = Cluster::running(1);
+    let node = cluster.add(false);
+    loop {
+        let (relay, calls) = useless_relay(&cluster, || (vec![0], Ending::More));
+        cluster.start(node);
+        match calls.recv_timeout(Duration::from_secs(15)) {
+            Ok(Follow(.., Asks::Relay(ticket, _), _)) => return (cluster, relay, ticket),
+            // On a starved machine, the relay's place may have run out first.
+            _ => cluster.wipe(node),
+        }
+    }
+}
+
+#[test]
+fn a_waiting_mirror_keeps_only_later_tickets_waiting_is_named_and_registers_once() {
+    let (cluster, _relay, own) = with_a_stuck_mirror();
+    let is_kept = |ticket| {
+        let call = Follow(1, Revision(0), Generation::default(), Asks::Relay(ticket, true), None);
+        cluster.node(0).block_on(async {
+            let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(1), &call, DEADLINE);
+            feed.next().await.transpose().unwrap().is_some()
+        })
+    };
+    assert_eq!([own - 1, own, own + 1].map(is_kept), [false, false, true]);
+
+    let listed = || cluster.read(0).nodes.get(&cluster.name(1)).cloned();
+    let first = eventually("its registration", listed).incarnation;
+    // That is longer than a request is waited for.
+    std::thread::sleep(Duration::from_secs(12));
+    eventually("the problem", || listed()?.health.problems.iter().find(|it| it.contains("stays behind")).map(drop));
+    assert_eq!(listed().unwrap().incarnation, first);
+}
+
+#[test]
+fn a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests() {
+    let mut cluster = Cluster::running(1);
+    let (mirror, before) = (cluster.add(false), cluster.read(0));
+    let mark = cluster.write(0);
+    // It begins with a snapshot, and so lacks the requests before that.
+    cluster.start(mirror);
+    cluster.assert_holds(mirror, &[mark]);
+    let is_sent = |needs_snapshot| {
+        let call = Follow(1, before.revision, before.record.generation, Asks::Relay(0, needs_snapshot), None);
+        cluster.node(0).block_on(async {
+            let feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(mirror), &call, DEADLINE);
+            feed.any(async |piece| matches!(piece, Ok((_, Ending::SnapshotBegins(_))))).await
+        })
+    };
+    assert_eq!([false, true].map(is_sent), [false, true]);
 }
 
 #[test]
