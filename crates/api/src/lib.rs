@@ -15,6 +15,8 @@ pub const MAX_BODY_BYTES: usize = 128 << 20;
 pub const SKIPPED_LINES: &str = "skipped-lines";
 /// The header of a reply that has the `count` of other funds in a limited analyst's books, and some as `fund`, like a query string.
 pub const SKIPPED_FUNDS: &str = "skipped-funds";
+/// The header of a package that has the `count` of its warnings, and the first as `warning`, like a query string.
+pub const PACKAGE_WARNINGS: &str = "package-warnings";
 /// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
 pub const LEDGER_REVISION: &str = "ledger-revision";
 /// The header in which a client gives all attempts at one change the same random ID.

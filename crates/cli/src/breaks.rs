@@ -10,12 +10,13 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::TryStreamExt;
 use reqwest::Method;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 const SHOWN_COLUMNS: &str = "id state period run_block fund token token_id symbol wallet kind date tx_hash whole_difference difference \
-    explained_by approved_by note";
+    explained_by approved_by note reason";
 const HISTORY_COLUMNS: &str = "time step by period run_block state books chain difference note events file_names";
 const REGISTER_COLUMNS: &str = "register runs open explained approved set_aside cleared";
 
@@ -108,7 +109,8 @@ impl Target {
 fn print_break(format: Format, reply: &Value) -> Result<()> {
     format.print(reply, &rows(format, reply))?;
     let periods = reply["periods"].as_array().into_iter().flatten();
-    periods.filter(|it| it["period"] != reply["period"]).try_for_each(|it| {
+    // The server's warnings tell of a package in which it is superseded.
+    periods.filter(|it| it["period"] != reply["period"] && it["state"] != "superseded").try_for_each(|it| {
         let [id, state, period] = [&reply["id"], &it["state"], &it["period"]].map(text);
         format.remark(&format!(
             "In the package of {period}, {id} is {state}. To name it there, give --period {period:?}."
@@ -168,11 +170,17 @@ fn attachment(path: &Path) -> Result<Value> {
 
 async fn list(client: &Client, format: Format, page: impl Fn() -> Call, has_any: &mut bool) -> Result<()> {
     let pages = pages::<Value>(client, page(), |next| page().with("cursor", Some(next)));
-    let pages = pages.inspect_ok(|page| *has_any |= !page["breaks"][0].is_null());
-    let reply = read(format, pages, "breaks", BREAK_COLUMNS).await?;
+    let mut warnings = BTreeSet::new();
+    let pages = pages.inspect_ok(|page| {
+        *has_any |= !page["breaks"][0].is_null();
+        warnings.extend(page["warnings"].as_array().into_iter().flatten().map(text));
+    });
+    let mut reply = read(format, pages, "breaks", BREAK_COLUMNS).await?;
+    reply["warnings"] = Value::from_iter(warnings);
     if format != Format::Csv {
-        format.print(&reply, &rows(format, &reply["breaks"]))?;
+        format.print_unwarned(&reply, &rows(format, &reply["breaks"]))?;
     }
+    format.warn(&reply)?;
     let [compared, block, by, time] = ["compared", "block", "saved_by", "saved_at"].map(|it| &reply["last_run"][it]);
     let remark = format!("The last run compared {} at block {block}. {by} saved it at {}.", text(compared), text(time));
     if format == Format::Json { Ok(()) } else { format.remark(&remark) }

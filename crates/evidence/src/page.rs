@@ -1,6 +1,6 @@
 //! A verified file as a page fit to print. It shows all that the file has, so that its sender knows what is sent.
 //!
-//! The template engine escapes all text.
+//! The template engine escapes all text, and [`frame`] then every character that could reorder it.
 
 mod breaks;
 mod index;
@@ -49,7 +49,7 @@ impl Preparation {
 
 /// One HTML file that runs no script and fetches nothing.
 fn frame(title: &str, prepared: &Preparation, terms: Markup, body: Markup) -> String {
-    html! {
+    let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
@@ -69,8 +69,8 @@ fn frame(title: &str, prepared: &Preparation, terms: Markup, body: Markup) -> St
                 (body)
             }
         }
-    }
-    .into_string()
+    };
+    api::inert(&page.0).into_owned()
 }
 
 impl Signed {

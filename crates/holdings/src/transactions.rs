@@ -15,7 +15,7 @@ use corvid::{Address, Asset, B256, Height, Span};
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Reconciled, Sides, Terms, compare};
+use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Pairs, Reconciled, Sides, Terms, compare};
 use reconciliation::{NamedWallets, Valuation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,6 +50,8 @@ pub struct TransactionsQuestion {
     pub horizon: Height,
     /// As [`use_wallets`] gives it.
     pub named_wallets: Option<NamedWallets>,
+    /// Whether the answer is to have [`TransactionsAnswer::pairs`].
+    pub seeks_pairs: bool,
 }
 
 impl TransactionsQuestion {
@@ -76,6 +78,8 @@ pub struct TransactionsAnswer {
     /// Those of them that the warnings count.
     pub marked: BTreeMap<Address, Marks>,
     pub warnings: Warnings,
+    /// By fund. They take less than the movements did.
+    pub pairs: BTreeMap<String, Pairs>,
 }
 
 fn charge(memory: &Account, bytes: usize, what: &str) -> Result<(), HoldingsError> {
@@ -138,11 +142,15 @@ impl Holdings {
                         }
                     };
                     let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);
-                    let sides = Sides { fund: &fund, owns, entries: &question.entries[&fund], legs };
+                    let entries = &question.entries[&fund];
+                    let pairs =
+                        question.seeks_pairs.then(|| (fund.clone(), Pairs::of(&question.terms, entries, &legs)));
+                    let sides = Sides { fund: &fund, owns, entries, legs };
                     Ok::<_, HoldingsError>((
                         compare(sides, (&question.terms, &question.valuation), facts, make_room)?,
                         seen,
                         held.warnings,
+                        pairs,
                     ))
                 };
                 let _core = cores.acquire().await;
@@ -153,7 +161,9 @@ impl Holdings {
         let mut each = stream::iter(sides.map(of_fund).collect_vec()).buffered(FUNDS_AT_ONCE);
         let (mut all, mut seen, mut warnings) =
             (Compared::default(), HashSet::<Address>::default(), Warnings::default());
-        while let Some((compared, own_tokens, own_warnings)) = each.try_next().await? {
+        let mut pairs = BTreeMap::new();
+        while let Some((compared, own_tokens, own_warnings, own_pairs)) = each.try_next().await? {
+            pairs.extend(own_pairs);
             all.append(compared);
             seen.extend(own_tokens);
             warnings.add_wallets(&own_warnings);
@@ -166,7 +176,7 @@ impl Holdings {
         let blocks = times::first_blocks(&*self.store, &as_of.view, period, all.dates().collect()).await?;
         let result = all.finish(terms, |date| blocks.get(&date).copied());
         warnings.negative_balances = result.negative_balances;
-        Ok(TransactionsAnswer { result, until_block, tokens, marked, warnings })
+        Ok(TransactionsAnswer { result, until_block, tokens, marked, warnings, pairs })
     }
 
     /// Each fund's movements in and near the period, and those further off whose hashes its books have. Also the near blocks,

@@ -94,6 +94,11 @@ impl Assessment {
     pub fn is_break(&self) -> bool {
         self.class.is_none_or(Class::is_break)
     }
+
+    /// Whether a register keeps it as a break. It keeps the small ones too, if they reach the threshold together.
+    pub fn is_saved(&self, is_material_in_aggregate: bool) -> bool {
+        self.is_break() || (is_material_in_aggregate && self.class.is_some_and(Class::is_small))
+    }
 }
 
 pub(crate) fn value_of(base_units: BigInt, (price, decimals): (&Money, u8)) -> Money {
@@ -122,6 +127,11 @@ pub struct Assessed<'a> {
 impl Policy {
     pub fn is_exact(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Whether small differences of this gross value are material together.
+    pub fn is_reached_by(&self, gross: &Money) -> bool {
+        *gross > Money::default() && self.threshold.as_ref().is_some_and(|threshold| gross >= threshold)
     }
 
     pub fn rounding(&self, decimals: Option<u8>, version: Version) -> Rounding {
@@ -263,9 +273,16 @@ impl Materiality {
     /// The gross value of the immaterial differences and the rounding, if together they reach the threshold. The books then
     /// do not agree, though they may have no break.
     pub fn material_in_aggregate(&self) -> Option<Money> {
-        let small = self.totals.iter().filter(|total| total.class.is_small());
-        let gross = Money(small.map(|total| &total.gross_value.0).sum());
-        (gross > Money::default() && gross >= *self.policy.threshold.as_ref()?).then_some(gross)
+        Some(Self::small_value(&self.totals)).filter(|gross| self.policy.is_reached_by(gross))
+    }
+
+    /// The gross value of those among some differences that are immaterial, or are rounding.
+    pub fn small_value_of<'a>(differences: impl Iterator<Item = &'a Assessment>) -> Money {
+        Self::small_value(&Self::totals(differences))
+    }
+
+    fn small_value(totals: &[Total]) -> Money {
+        totals.iter().filter(|total| total.class.is_small()).map(|total| &total.gross_value).sum()
     }
 
     /// That, in words.

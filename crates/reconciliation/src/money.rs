@@ -29,6 +29,12 @@ impl Money {
     }
 }
 
+impl<'a> std::iter::Sum<&'a Self> for Money {
+    fn sum<I: Iterator<Item = &'a Self>>(all: I) -> Self {
+        Self(all.map(|it| &it.0).sum())
+    }
+}
+
 impl FromStr for Money {
     type Err = String;
 

@@ -1,6 +1,6 @@
 //! Entries as they are stored: a line of JSON each. They are kept for good, so a field is only ever added, with a default.
 
-use crate::{Result, State, require};
+use crate::{Fate, Result, require};
 use api::MAX_ATTACHED_BYTES;
 use corvid::{Address, Asset, B256, Height, Millis, TokenId};
 use jiff::Timestamp;
@@ -51,8 +51,11 @@ pub enum Outcome {
     Kept(u64, Finding),
     /// The same under a new version, since a sign-off would now reach another package than before.
     Moved(u64, Finding),
-    Cleared,
-    SetAside,
+    /// The run that is this entry had found it. A package's last such run need not be the register's, so there may be two.
+    Gone(u64, Fate),
+    /// What 0.7.0 stored, whether it had taken the break for cleared or not.
+    #[serde(rename = "set_aside", alias = "cleared")]
+    Unproved,
     /// It lies outside what was compared, and stays with the run before.
     Passed,
 }
@@ -140,10 +143,14 @@ pub struct Terms {
     pub by_wallet: BTreeSet<String>,
     /// How many differences of each fund the policy has set aside.
     pub set_aside: BTreeMap<String, u64>,
-    /// The register's earlier breaks that may be among those, or that these books say too little to show.
-    pub breaks_set_aside: BTreeSet<BreakId>,
     /// Whether the small differences together reach the threshold. They are then saved as breaks.
     pub is_material_in_aggregate: bool,
+    /// If so, each fund's part of their gross value. 0.7.0 did not keep that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub small_values: BTreeMap<String, Money>,
+    /// How many disputes had been resolved when it was saved.
+    #[serde(default)]
+    pub resolved_disputes: usize,
 }
 
 /// The choices that decide which differences can show at all.
@@ -157,17 +164,23 @@ pub struct Method {
     pub reading: BTreeSet<String>,
 }
 
+impl Method {
+    /// Without what the user typed. A title, a heading or a sheet may name any client, even one that was not compared.
+    pub(crate) fn without_texts(&self) -> Self {
+        let shown = |option: &String| match option.split_once('=') {
+            Some(("unit" | "date_order" | "exact_digits", _)) | None => option.clone(),
+            Some((name, _)) => name.into(),
+        };
+        Self { reading: self.reading.iter().map(shown).collect(), ..self.clone() }
+    }
+}
+
 impl Terms {
-    /// What has become of a break that a run under `earlier` found, and this one does not.
-    ///
-    /// It is cleared only if the books or the chain have changed, and nothing in the comparison could hide it.
-    pub(crate) fn fate_of(&self, id: BreakId, fund: &str, earlier: &Self) -> State {
-        let rounding = |it: &Self| it.policy.as_ref().and_then(|policy| Some((policy.places?, policy.truncated)));
-        let is_hidden = (self.books_sha256, self.basis) == (earlier.books_sha256, earlier.basis)
-            || (&self.method, rounding(self)) != (&earlier.method, rounding(earlier))
-            || self.by_wallet.contains(fund) != earlier.by_wallet.contains(fund)
-            || self.breaks_set_aside.contains(&id);
-        if is_hidden { State::SetAside } else { State::Cleared }
+    /// Whether the small differences of just some funds reach the threshold.
+    pub(crate) fn is_material_for(&self, is_chosen: impl Fn(&String) -> bool) -> bool {
+        let value: Money = self.small_values.iter().filter(|it| is_chosen(it.0)).map(|it| it.1).sum();
+        let reaches = self.policy.as_ref().is_some_and(|policy| policy.is_reached_by(&value));
+        self.is_material_in_aggregate && (reaches || self.small_values.is_empty())
     }
 }
 
@@ -199,9 +212,6 @@ pub struct Finding {
     pub booked_ms: Option<Millis>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx_hash: Option<Box<B256>>,
-    /// Whether that hash is in the books, and not only the movement's.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub hash_is_booked: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block: Option<Height>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -216,13 +226,16 @@ impl Finding {
         Asset { token: self.token, token_id: self.token_id.as_deref().copied() }
     }
 
+    /// Whether only the edge of a period, between its row and its movement, makes it a break.
+    pub(crate) fn is_of_edge(&self) -> bool {
+        &*self.kind == "wrong_period"
+    }
+
     /// Whether what was said of it also holds for a later finding of the same subject.
     pub(crate) fn is_as(&self, later: &Self) -> bool {
         // The row's date is what is wrong with such a break. It is unknown if another row could stand in its place.
-        let is_redated = &*self.kind == "wrong_period"
-            && self.date.is_some()
-            && later.date.is_some()
-            && self.booked_ms != later.booked_ms;
+        let is_redated =
+            self.is_of_edge() && self.date.is_some() && later.date.is_some() && self.booked_ms != later.booked_ms;
         self.difference == later.difference && !is_redated
     }
 }

@@ -4,21 +4,26 @@
 //! may come next, with no I/O. [`Workpapers`] keeps them in files of the store, under the ledger's head.
 
 mod entry;
+mod fate;
 mod holes;
 mod listing;
 mod loaded;
 mod log;
+mod reach;
 mod registers;
 mod run;
+mod schedule;
 mod sign_off;
 mod standing;
 #[cfg(test)]
 mod tests;
 
 pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Method, Terms};
-pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, Schedule, ScheduledRun};
+pub use fate::{Fate, Witness};
+pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, SavedRun};
 pub use log::{ClosedPeriods, Request, Workpapers};
 pub use registers::{Closed, Reader, Registers, Saved};
+pub use schedule::{LastRun, Schedule, ScheduledRun};
 pub use sign_off::Named;
 pub use standing::State;
 

@@ -1,7 +1,7 @@
 //! The registers as they are shown.
 
+use crate::reach::warnings_of_rows;
 use crate::registers::{Register, Seen, key};
-use crate::run::Subject;
 use crate::standing::{Run, Step};
 use crate::{
     Attachment, Basis, BreakId, Closed, Compared, Error, EventId, Finding, Method, Reader, Result, Saved, State,
@@ -11,7 +11,7 @@ use jiff::Timestamp;
 use ledger::PeriodName;
 use reconciliation::Policy;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{fmt, str::FromStr};
 
 #[derive(Clone, Debug, Serialize)]
@@ -26,6 +26,15 @@ pub struct Row {
     #[serde(flatten)]
     pub finding: Finding,
     pub state: State,
+    /// Why it is set aside.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<&'static str>,
+    /// The register whose later run the package of `period` has instead.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseded_by: Option<PeriodName>,
+    /// Whether its run has looked at blocks that were disputed afterwards.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub disputed: bool,
     pub version: u64,
     pub opened_at: Timestamp,
     pub note: Option<String>,
@@ -64,6 +73,16 @@ pub struct RunRow {
     #[serde(flatten)]
     pub method: Method,
     pub material_in_aggregate: bool,
+}
+
+/// A run that has just been saved.
+#[derive(Debug, Serialize)]
+pub struct SavedRun {
+    #[serde(flatten)]
+    pub run: RunRow,
+    #[serde(flatten)]
+    pub counts: Saved,
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -116,6 +135,7 @@ pub struct Page {
     pub last_run: RunRow,
     pub breaks: Vec<Row>,
     pub next: Option<String>,
+    pub warnings: Vec<String>,
 }
 
 /// A break as one entry left it.
@@ -136,46 +156,14 @@ pub struct InPeriod {
     pub state: State,
 }
 
-/// A run, as far as it is about some chosen funds.
-#[derive(Debug)]
-pub struct ScheduledRun {
-    pub run: RunRow,
-    pub funds: Vec<String>,
-    /// How many of them it has compared wallet by wallet.
-    pub by_wallet: usize,
-    /// How many of their differences it has set aside.
-    pub set_aside: u64,
-    /// Whether it is the last of its kind for any of them.
-    pub is_last: bool,
-}
-
-/// The runs that have compared just one period, and their breaks.
-#[derive(Debug, Default)]
-pub struct Schedule {
-    /// Oldest first.
-    pub runs: Vec<ScheduledRun>,
-    pub breaks: Vec<Row>,
-    /// The SHA-256 of the books in each fund's last run of each kind.
-    pub books: BTreeMap<(Compared, String), B256>,
-    /// The first and the last entry of each lost file that may have been about it, and was given up.
-    pub given_up: Vec<(u64, u64)>,
-    /// When the registers went back to an earlier state, and the funds with a last run from before that, if any has one.
-    pub stale: Option<(Timestamp, BTreeSet<String>)>,
-    /// How many differences the funds' last runs have set aside.
-    pub set_aside: u64,
-}
-
-fn subject<'a>(seen: &'a Seen) -> Subject<'a> {
-    Subject::of(seen.series.compared, &seen.standing.finding)
-}
-
 impl<'a> Reader<'a> {
     fn periods_of(&self, run: &Run) -> impl Iterator<Item = PeriodName> {
         self.periods.iter().filter(|it| it.has(&run.terms.basis)).map(|it| it.name)
     }
 
     /// Two periods may end at one block, so one that was asked about is `named`.
-    fn row_of(&self, Seen { id, series, run, standing, .. }: Seen, named: Option<&Closed>) -> Row {
+    fn row_of(&self, seen: Seen, named: Option<&Closed>) -> Row {
+        let (superseded_by, Seen { id, series, run, standing, .. }) = (self.superseded_by(&seen), seen);
         let (explained, approved) = (standing.explained.as_deref(), standing.approved.as_deref());
         let explanation = explained.map(|it| &it.explanation);
         Row {
@@ -186,6 +174,9 @@ impl<'a> Reader<'a> {
             period: named.map(|it| it.name).or_else(|| self.periods_of(run).next()),
             finding: Finding::clone(&standing.finding),
             state: standing.state(),
+            reason: standing.gone.as_ref().and_then(|(fate, _)| fate.reason()),
+            superseded_by,
+            disputed: self.disputes.touch(run),
             version: standing.version,
             opened_at: standing.opened.time,
             note: explanation.map(|it| it.note.clone()),
@@ -198,7 +189,13 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn run_row(&self, run @ Run { origin, terms, .. }: &Run) -> RunRow {
+    fn run_row(&self, run: &Run) -> RunRow {
+        self.run_row_for(run, self.user.funds.as_ref())
+    }
+
+    /// For a reader who may see some `funds`, or all.
+    pub(crate) fn run_row_for(&self, run: &Run, funds: Option<&BTreeSet<String>>) -> RunRow {
+        let Run { origin, terms, .. } = run;
         RunRow {
             register: terms.register,
             saved_by: origin.by.clone(),
@@ -209,13 +206,13 @@ impl<'a> Reader<'a> {
             periods: self.periods_of(run).collect(),
             books_sha256: terms.books_sha256,
             policy: terms.policy.clone(),
-            method: terms.method.clone(),
-            material_in_aggregate: terms.is_material_in_aggregate,
+            method: if funds.is_some() { terms.method.without_texts() } else { terms.method.clone() },
+            material_in_aggregate: terms.is_material_for(|fund| funds.is_none_or(|own| own.contains(fund))),
         }
     }
 
     /// Those that compared a fund which the user may see.
-    fn runs(&self, register: &'a Register) -> impl DoubleEndedIterator<Item = &'a Run> + use<'a> {
+    pub(crate) fn runs(&self, register: &'a Register) -> impl DoubleEndedIterator<Item = &'a Run> + use<'a> {
         let (user, through) = (self.user, self.through);
         let is_visible = move |run: &Run| user.funds.as_ref().is_none_or(|own| !own.is_disjoint(&run.terms.funds));
         register.runs.iter().map(|run| &**run).filter(move |run| run.origin.entry <= through && is_visible(run))
@@ -256,6 +253,11 @@ impl<'a> Reader<'a> {
         let register = this.registers.by_name.get(&key(name)).filter(|it| this.runs(it).next().is_some());
         let register =
             register.ok_or_else(|| Error::NotFound(format!("there is no register {name} that you may see")))?;
+        if let Some(period) = period {
+            let funds = register.series.keys().map(|(_, fund)| fund.as_str());
+            let mut listed = funds.filter(|&it| this.user.may_see(it) && filter.fund.is_none_or(|fund| fund == it));
+            listed.try_for_each(|fund| this.check_period(period, fund))?;
+        }
         let is_asked = |run: &&Run| {
             filter.fund.is_none_or(|it| run.terms.funds.contains(it))
                 && period.is_none_or(|it| it.has(&run.terms.basis))
@@ -275,7 +277,7 @@ impl<'a> Reader<'a> {
         let breaks = Vec::from_iter(wanted.by_ref().take(limit).map(|it| this.row_of(it, period)));
         let next =
             wanted.next().and(breaks.last()).map(|row| Cursor { through: this.through, last: row.id }.to_string());
-        Ok(Page { last_run: this.run_row(last_run), breaks, next })
+        Ok(Page { last_run: this.run_row(last_run), warnings: warnings_of_rows(&breaks), breaks, next })
     }
 
     /// Those of all registers, in some funds or in all, by ID.
@@ -288,31 +290,27 @@ impl<'a> Reader<'a> {
         Ok(self.rows_of(funds, period.map(|it| self.period(it)).transpose()?))
     }
 
-    fn rows_of(self, funds: Option<&'a BTreeSet<String>>, period: Option<&'a Closed>) -> impl Iterator<Item = Row> {
+    pub(crate) fn rows_of(
+        self,
+        funds: Option<&'a BTreeSet<String>>,
+        period: Option<&'a Closed>,
+    ) -> impl Iterator<Item = Row> {
         let seen = self.registers.breaks.keys().filter_map(move |&id| self.visible(id, period));
         let chosen = seen.filter(move |it| funds.is_none_or(|funds| funds.contains(&it.series.fund)));
-        let mut repeats = BTreeSet::new();
-        if let Some(period) = period {
-            // What several registers have is listed once, as the last one has it.
-            let is_last = |it: &&Seen| {
-                let last = self.registers.last_run(&it.series.fund, &period.basis_of(it.series.compared), self.through);
-                last.is_some_and(|last| last.origin.entry == it.run.origin.entry)
-            };
-            let all = Vec::from_iter(chosen.clone());
-            let (last, earlier): (Vec<_>, Vec<_>) = all.iter().partition(is_last);
-            let last = BTreeSet::from_iter(last.into_iter().take_while(|_| !earlier.is_empty()).map(subject));
-            repeats.extend(earlier.into_iter().filter(|it| last.contains(&subject(it))).map(|it| it.id));
-        }
-        chosen.filter(move |it| !repeats.contains(&it.id)).map(move |it| self.row_of(it, period))
+        chosen.map(move |it| self.row_of(it, period))
     }
 
     pub fn row(&self, id: BreakId, period: Option<PeriodName>) -> Result<Row> {
         Ok(self.row_of(self.find(id, period)?, period.map(|it| self.period(it)).transpose()?))
     }
 
-    /// The closed periods whose packages have the break.
+    /// The closed periods whose packages have the break, unless a lost entry may bear on that.
     pub fn in_periods(&self, id: BreakId) -> Vec<InPeriod> {
-        let of = |it: &Closed| Some(InPeriod { period: it.name, state: self.visible(id, Some(it))?.standing.state() });
+        let of = |period: &Closed| {
+            let seen =
+                self.visible(id, Some(period)).filter(|it| self.check_period(period, &it.series.fund).is_ok())?;
+            Some(InPeriod { period: period.name, state: seen.standing.state() })
+        };
         self.periods.iter().filter_map(of).collect()
     }
 
@@ -345,38 +343,9 @@ impl<'a> Reader<'a> {
     }
 
     /// The run that is the last entry, and what it did.
-    pub fn saved(&self, name: PeriodName) -> Option<(RunRow, Saved)> {
+    pub fn saved(&self, name: PeriodName) -> Option<SavedRun> {
         let last = self.runs(self.registers.by_name.get(&key(name))?).next_back()?;
-        (last.origin.entry == self.through).then(|| (self.run_row(last), last.saved))
-    }
-
-    /// What a package of these funds has, from all registers. The user may see them all.
-    pub fn schedule(&self, period: PeriodName, funds: &BTreeSet<String>) -> Result<Schedule> {
-        let (period, mut schedule) = (self.period(period)?, Schedule::default());
-        let names = Vec::from_iter(funds.iter().map(String::as_str));
-        schedule.given_up = self.registers.holes.check_block(period.basis.block, &names)?;
-        let all = self.registers.by_name.values().flat_map(|register| self.runs(register));
-        let mut runs =
-            Vec::from_iter(all.filter(|run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds)));
-        runs.sort_by_key(|run| run.origin.entry);
-        for run @ Run { origin, terms, .. } in runs {
-            let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
-            schedule.books.extend(own.iter().map(|fund| ((terms.basis.compared, fund.clone()), terms.books_sha256)));
-            let set_aside = own.iter().filter_map(|fund| terms.set_aside.get(fund)).sum();
-            let by_wallet = own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count();
-            let last = |fund: &String| self.registers.last_run(fund, &terms.basis, self.through);
-            let ended =
-                Vec::from_iter(own.iter().filter(|it| last(it).is_some_and(|it| it.origin.entry == origin.entry)));
-            let is_last = !ended.is_empty();
-            schedule.set_aside += ended.iter().filter_map(|&fund| terms.set_aside.get(fund)).sum::<u64>();
-            if let Some(back) = self.went_back.filter(|it| is_last && origin.entry <= it.entries) {
-                schedule.stale.get_or_insert((back.time, BTreeSet::new())).1.extend(ended.into_iter().cloned());
-            }
-            schedule.runs.push(ScheduledRun { run: self.run_row(run), funds: own, by_wallet, set_aside, is_last });
-        }
-        if !schedule.runs.is_empty() {
-            schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));
-        }
-        Ok(schedule)
+        let saved = || SavedRun { run: self.run_row(last), counts: last.saved, warnings: self.warnings_of_run(last) };
+        (last.origin.entry == self.through).then(saved)
     }
 }

@@ -10,6 +10,7 @@ mod tests;
 
 use crate::entry::Entry;
 use crate::loaded::{Loaded, chained, damaged};
+use crate::reach::Disputes;
 use crate::{Act, Closed, Error, Reader, Result, require};
 use archive::Archive;
 use bytes::Bytes;
@@ -160,7 +161,10 @@ impl Workpapers {
     fn read_loaded<T>(&self, loaded: &Loaded, view: &State, user: &User, read: impl FnOnce(Reader) -> T) -> T {
         let (through, &Head { last_break, went_back, .. }) = (view.recorded_workpapers().entries, &view.workpapers);
         let periods = &(self.closed_periods)(view);
-        block_in_place(|| read(Reader { registers: &loaded.registers, through, user, periods, last_break, went_back }))
+        let resolved = &Vec::from_iter(view.resolved_disputes.values().copied());
+        let disputes = Disputes { from: view.log.conflict.map(|_| view.log.undisputed_end()), resolved };
+        let registers = &loaded.registers;
+        block_in_place(|| read(Reader { registers, through, user, periods, last_break, went_back, disputes }))
     }
 
     pub async fn file(&self, view: &State, paper: Paper) -> Result<Bytes> {

@@ -2,8 +2,9 @@
 
 use crate::entry::{Entry, Outcome, Target};
 use crate::holes::Holes;
+use crate::reach::Disputes;
 use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
-use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Result, State, Terms, require};
+use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Fate, Result, Terms, require};
 use corvid::B256;
 use ledger::{PeriodName, User, workpapers::WentBack};
 use serde::Serialize;
@@ -67,17 +68,18 @@ impl Registers {
 
     fn apply_run(&mut self, origin: Arc<Origin>, terms: Terms, outcomes: Vec<(BreakId, Outcome)>) {
         let mut saved = Saved::default();
-        for (id, outcome) in &outcomes {
+        for (id, outcome) in outcomes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
             match outcome {
                 Outcome::Opened(_) if self.breaks.contains_key(id) => saved.reopened += 1,
                 Outcome::Opened(_) => saved.added += 1,
-                Outcome::Cleared => saved.cleared += 1,
-                Outcome::SetAside => saved.set_aside += 1,
+                Outcome::Gone(_, Fate::Cleared) => saved.cleared += 1,
+                Outcome::Gone(..) | Outcome::Unproved => saved.set_aside += 1,
                 Outcome::Kept(..) | Outcome::Moved(..) | Outcome::Passed => {}
             }
         }
         let (register, compared) = (self.by_name.entry(key(terms.register)).or_default(), terms.basis.compared);
-        let name = register.runs.first().map_or(terms.register, |first| first.terms.register);
+        // Not as the register's first run has it, which may be of funds that this one's users may not see.
+        let name = terms.register;
         let run = Arc::new(Run { origin, terms, saved });
         register.runs.push(run.clone());
         let mut places = HashMap::new();
@@ -149,11 +151,9 @@ fn mark(of: &Break, series: &Series, run: &Arc<Run>, outcome: Outcome) -> Mark {
     let before = || of.last(series, origin.entry - 1).expect("it was found before");
     let kept =
         |from| of.found_in(series.run(from), origin.entry).expect("it stands in the run that is followed").clone();
-    let gone = |state| {
-        let (standing, last) = before();
-        let finder = standing.gone.as_ref().map_or(series.run(last.origin.entry), |(_, finder)| finder);
-        Standing { gone: Some((state, finder.clone())), version, ..standing.clone() }
-    };
+    let finder = || of.finder(series, origin.entry - 1).expect("it was found before").origin.entry;
+    let gone = |fate, from| Some((fate, series.run(from).clone()));
+    let is_current = !matches!(outcome, Outcome::Gone(from, _) if from != finder());
     let (step, run, standing) = match outcome {
         Outcome::Opened(finding) => {
             let (finding, opened) = (finding.into(), origin.clone());
@@ -163,11 +163,18 @@ fn mark(of: &Break, series: &Series, run: &Arc<Run>, outcome: Outcome) -> Mark {
         Outcome::Moved(from, finding) => {
             (Step::Found, run, Standing { finding: finding.into(), version, ..kept(from) })
         }
-        Outcome::Cleared => (Step::Gone, run, gone(State::Cleared)),
-        Outcome::SetAside => (Step::Gone, run, gone(State::SetAside)),
+        Outcome::Gone(from, fate) if !is_current => {
+            (Step::Gone, run, Standing { gone: gone(fate, from), ..kept(from) })
+        }
+        Outcome::Gone(from, fate) => {
+            (Step::Gone, run, Standing { gone: gone(fate, from), version, ..before().0.clone() })
+        }
+        Outcome::Unproved => {
+            (Step::Gone, run, Standing { gone: gone(Fate::Unproved, finder()), version, ..before().0.clone() })
+        }
         Outcome::Passed => (Step::Passed, series.run(before().1.origin.entry), before().0.clone()),
     };
-    Mark { origin, step, run: run.clone(), standing, is_current: true, is_passed: step == Step::Passed }
+    Mark { origin, step, run: run.clone(), standing, is_current, is_passed: step == Step::Passed }
 }
 
 /// A closed period.
@@ -198,6 +205,7 @@ pub struct Reader<'a> {
     /// The highest number that a break has had.
     pub(crate) last_break: usize,
     pub(crate) went_back: Option<WentBack>,
+    pub(crate) disputes: Disputes<'a>,
 }
 
 /// A break as it stands in one run.
@@ -241,10 +249,10 @@ impl<'a> Reader<'a> {
         let (standing, run) = match period {
             Some(period) => {
                 let basis = &period.basis_of(series.compared);
-                let (mut standing, run) = of.of_basis(id, series, basis, self.through)?;
+                let (mut standing, run) = of.of_basis(series, basis, self.through)?;
                 if !Arc::ptr_eq(run, self.registers.last_run(&series.fund, basis, self.through)?) {
                     let finder = standing.gone.take().map_or_else(|| run.clone(), |(_, finder)| finder);
-                    standing.gone = Some((State::Superseded, finder));
+                    standing.gone = Some((Fate::Superseded, finder));
                 }
                 (standing, &**run)
             }
@@ -261,6 +269,8 @@ impl<'a> Reader<'a> {
         self.registers.holes.check_register(last.series.register)?;
         let Some(name) = period else { return Ok(last) };
         let absent = || Error::NotFound(format!("no run of the period {name} has found {id}"));
-        self.visible(id, Some(self.period(name)?)).ok_or_else(absent)
+        let period = self.period(name)?;
+        self.check_period(period, &last.series.fund)?;
+        self.visible(id, Some(period)).ok_or_else(absent)
     }
 }

@@ -3,14 +3,14 @@
 use crate::entry::Outcome;
 use crate::registers::key;
 use crate::standing::{Break, Run, Series, Standing};
-use crate::{Act, Basis, BreakId, Compared, Finding, MAX_RUN_BREAKS, Reader, Result, State, Terms, require};
+use crate::{Act, Basis, BreakId, Compared, Fate, Finding, MAX_RUN_BREAKS, Reader, Result, Terms, Witness, require};
 use corvid::{Address, B256, Height, Millis, TokenId};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// What a break is about. Several breaks of transactions may share it, such as two rows of one day with no hash.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Subject<'a> {
+struct Subject<'a> {
     fund: &'a str,
     token: Address,
     token_id: Option<&'a TokenId>,
@@ -27,7 +27,7 @@ enum Anchor<'a> {
 }
 
 impl<'a> Subject<'a> {
-    pub fn of(compared: Compared, it: &'a Finding) -> Self {
+    fn of(compared: Compared, it: &'a Finding) -> Self {
         let anchor = match (it.block, it.tx_hash.as_deref()) {
             (Some(block), hash) => Anchor::Movement(block, hash, it.event_index),
             (None, Some(hash)) => Anchor::Hash(hash),
@@ -41,6 +41,8 @@ impl<'a> Subject<'a> {
 /// One of the register's breaks, before the new run.
 struct Known<'a> {
     id: BreakId,
+    of: &'a Break,
+    series: &'a Series,
     /// As it is listed, in the last run that compared it.
     last: (&'a Standing, &'a Run),
     is_passed: bool,
@@ -55,7 +57,7 @@ impl<'a> Known<'a> {
             true => Some(followed),
             false => of.last(series, followed.origin.entry).map(|(_, run)| run),
         };
-        Self { id, last, is_passed, followed: run.and_then(|run| Some((of.found_in(run, u64::MAX)?, run))) }
+        Self { id, of, series, last, is_passed, followed: run.and_then(|run| Some((of.found_in(run, u64::MAX)?, run))) }
     }
 
     fn finding(&self) -> &'a Finding {
@@ -74,28 +76,40 @@ impl<'a> Known<'a> {
         (!is_same).then(|| Outcome::Kept(run.origin.entry, finding.clone()))
     }
 
-    /// Those of the last run that found it.
-    fn finder(&self) -> &'a Terms {
-        let (standing, run) = self.last;
-        &standing.gone.as_ref().map_or(run, |(_, finder)| finder).terms
-    }
-
-    fn not_found(&self, terms: &Terms) -> Option<Outcome> {
-        let (standing, finder) = (self.last.0, self.finder());
-        let was = standing.gone.as_ref().map(|(state, _)| *state);
-        if !would_find(terms, &standing.finding, finder) {
-            return (was.is_none() && !self.is_passed).then_some(Outcome::Passed);
-        }
-        match terms.fate_of(self.id, &standing.finding.fund, finder) {
-            fate if was == Some(fate) || was == Some(State::Cleared) => None,
-            State::Cleared => Some(Outcome::Cleared),
-            _ => Some(Outcome::SetAside),
-        }
+    /// What changes in the register, and then in the packages of the run's basis, if another run had found it for those.
+    fn not_found(&self, terms: &Terms, witness: &impl Witness) -> impl Iterator<Item = Outcome> {
+        let (standing, last) = self.last;
+        let finder = self.of.finder(self.series, u64::MAX).expect("it has been found");
+        let of_basis = self.of.found_under(self.series, &terms.basis, u64::MAX);
+        let changed = |was, finding: &Finding, finder: &Run| {
+            let fate = terms.fate_of(finding, &finder.terms, witness);
+            (was != Some(fate)).then_some(Outcome::Gone(finder.origin.entry, fate))
+        };
+        let was = standing.gone.as_ref().map(|(fate, _)| *fate);
+        let in_register = if finder.terms.basis == terms.basis {
+            changed(was.filter(|_| was == self.of.fate_after(finder, u64::MAX)), &standing.finding, finder)
+        } else if !would_find(terms, &standing.finding, &finder.terms, witness) {
+            (was.is_none() && !self.is_passed).then_some(Outcome::Passed)
+        } else if was == Some(Fate::Cleared) && last.terms.basis != terms.basis {
+            // A witness stands until other books are saved in its place.
+            None
+        } else {
+            changed(was, &standing.finding, finder)
+        };
+        let in_package = of_basis
+            .filter(|_| finder.terms.basis != terms.basis)
+            .and_then(|(standing, finder)| changed(self.of.fate_after(finder, u64::MAX), &standing.finding, finder));
+        in_register.into_iter().chain(in_package)
     }
 }
 
 /// Whether a run under `terms` would find what one under `earlier` did, if the books still had it.
-fn would_find(terms: &Terms, finding: &Finding, earlier: &Terms) -> bool {
+fn would_find(terms: &Terms, finding: &Finding, earlier: &Terms, witness: &impl Witness) -> bool {
+    let versions = |Terms { basis, .. }: &Terms| [basis.funds_version, basis.tokens_version, basis.decoder_version];
+    let is_older = versions(terms).into_iter().zip(versions(earlier)).any(|(own, other)| own < other);
+    if is_older && !terms.has_lists_of(earlier, &finding.fund, witness) {
+        return false;
+    }
     let [(first, last), (earlier_first, earlier_last)] =
         [terms, earlier].map(|it| (it.basis.from_block.unwrap_or(0), it.basis.block));
     let Some(booked) = &terms.booked_ms else { return earlier_last <= last };
@@ -103,9 +117,7 @@ fn would_find(terms: &Terms, finding: &Finding, earlier: &Terms) -> bool {
         earlier.booked_ms.as_ref().is_some_and(|it| booked.contains(it.start()) && booked.contains(it.end()));
     let sides =
         [finding.block.map(|it| (first..=last).contains(&it)), finding.booked_ms.map(|it| booked.contains(&it))];
-    // Only the edge that a row and its movement lie across makes them a break.
-    let has_its_sides =
-        &*finding.kind != "wrong_period" && sides.contains(&Some(true)) && !sides.contains(&Some(false));
+    let has_its_sides = !finding.is_of_edge() && sides.contains(&Some(true)) && !sides.contains(&Some(false));
     (first <= earlier_first && earlier_last <= last && has_its_dates) || has_its_sides
 }
 
@@ -149,17 +161,9 @@ impl<'a> Group<'a> {
 }
 
 impl Reader<'_> {
-    /// A run that has found just `findings` in the funds of its `terms`, beside differences that it has `set_aside`.
-    ///
-    /// `is_vague` tells whether the books now lack the wallet or the hash that showed an earlier break.
-    /// The reader must have all entries.
-    pub fn save(
-        &self,
-        mut terms: Terms,
-        findings: Vec<Finding>,
-        set_aside: impl Iterator<Item = Finding>,
-        is_vague: impl Fn(&Finding) -> bool,
-    ) -> Result<Act> {
+    /// A run that has found just `findings` in the funds of its `terms`. The reader must have all entries.
+    pub fn save(&self, terms: Terms, findings: Vec<Finding>, witness: &impl Witness) -> Result<Act> {
+        let terms = Terms { resolved_disputes: self.disputes.resolved.len(), ..terms };
         let (count, basis) = (findings.len(), &terms.basis.clone());
         require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
         let may_save = terms.funds.iter().all(|fund| self.user.may_see(fund));
@@ -178,13 +182,6 @@ impl Reader<'_> {
             }
         }
         findings.iter().for_each(|it| groups.entry(Subject::of(basis.compared, it)).or_default().found.push(it));
-        let mut assets_set_aside = BTreeMap::<_, BTreeSet<_>>::new();
-        for difference in set_aside {
-            assets_set_aside.entry(difference.fund.clone()).or_default().insert(difference.asset());
-            *terms.set_aside.entry(difference.fund.to_string()).or_default() += 1;
-            let group = groups.get(&Subject::of(basis.compared, &difference));
-            terms.breaks_set_aside.extend(group.iter().flat_map(|it| &it.known).map(|it| it.id));
-        }
         let is_moved = |known: &Known| {
             let last = &known.last.1.terms.basis;
             last != basis && (self.is_closed(last) || self.is_closed(basis))
@@ -195,15 +192,7 @@ impl Reader<'_> {
                 outcomes.extend(known.found_as(finding, is_moved(&known)).map(|it| (known.id, it)))
             });
             for known in &group.known {
-                // Under another date or wallet it is another subject, which a new policy may have set aside. So may the same
-                // policy, if it was a break only together with others.
-                let (finding, finder) = (known.finding(), known.finder());
-                let may_be_small = finder.policy != terms.policy || finder.is_material_in_aggregate;
-                let has_company = assets_set_aside.get(&finding.fund).is_some_and(|it| it.contains(&finding.asset()));
-                if (may_be_small && has_company) || is_vague(finding) {
-                    terms.breaks_set_aside.insert(known.id);
-                }
-                outcomes.extend(known.not_found(&terms).map(|it| (known.id, it)));
+                outcomes.extend(known.not_found(&terms, witness).map(|it| (known.id, it)));
             }
             outcomes
                 .extend(group.found.into_iter().zip(&mut new_ids).map(|(it, id)| (id, Outcome::Opened(it.clone()))));

@@ -1,6 +1,7 @@
 //! The rules for explaining and approving.
 
 use crate::entry::Target;
+use crate::reach::DISPUTED;
 use crate::registers::Seen;
 use crate::{Act, BreakId, Error, Explanation, Reader, Result, require};
 use ledger::{PeriodName, User};
@@ -19,11 +20,11 @@ impl<'a> Reader<'a> {
     /// A break that is still there, and is as the user saw it.
     fn current(&self, Named { id, period, version }: Named) -> Result<Seen<'a>> {
         let seen = self.find(id, period)?;
-        if let Some((state, _)) = seen.standing.gone {
+        if seen.standing.gone.is_some() {
             let standing = self.in_periods(id).into_iter().filter(|it| it.state.stands());
             let ways =
                 String::from_iter(standing.map(|it| format!(". It stands in the period {}: name that", it.period)));
-            let state = state.name().replace('_', " ");
+            let state = seen.standing.state().name().replace('_', " ");
             return Err(Error::Conflict(format!("{id} is {state}: the last run does not have it{ways}")));
         }
         let now = seen.standing.version;
@@ -42,6 +43,7 @@ impl<'a> Reader<'a> {
 
     pub fn approve(&self, named: Named) -> Result<Act> {
         let (seen, id) = (self.current(named)?, named.id);
+        require!(!self.disputes.touch(seen.run), Conflict, "the run of {id} {DISPUTED}");
         if let Some(approval) = &seen.standing.approved {
             return Err(Error::Conflict(format!("{id} is approved already, by {}", approval.by)));
         }

@@ -3,7 +3,7 @@
 //! A break is the list of its marks, each with its entry's number, so it can be read as of any entry. A run marks only the
 //! breaks that it changes. Once a run is saved, nothing but a sign-off that names it changes how a break stands in it.
 
-use crate::{Basis, BreakId, Compared, Explanation, Finding, Saved, Terms};
+use crate::{Basis, BreakId, Compared, Explanation, Fate, Finding, Saved, Terms};
 use jiff::Timestamp;
 use ledger::PeriodName;
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,11 @@ pub enum State {
     Explained,
     /// It is still a break.
     Approved,
-    /// A later run did not find it, but may have hidden it.
+    /// A later run did not find it, and did not show that it is corrected.
     SetAside,
     /// A later run of its fund and period was saved in another register.
     Superseded,
-    /// A later run has compared the same in the same way, and did not find it.
+    /// A later run has shown that the very thing that it was about agrees exactly.
     Cleared,
 }
 
@@ -91,7 +91,7 @@ pub(crate) struct Standing {
     pub explained: Option<Arc<Explained>>,
     pub approved: Option<Arc<Origin>>,
     /// If it no longer stands: why, and the last run that found it.
-    pub gone: Option<(State, Arc<Run>)>,
+    pub gone: Option<(Fate, Arc<Run>)>,
     /// Two standings of a break with one version have the same difference, state and explanation.
     pub version: u64,
 }
@@ -99,7 +99,7 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn state(&self) -> State {
         match self {
-            Self { gone: Some((state, _)), .. } => *state,
+            Self { gone: Some((fate, _)), .. } => fate.state(),
             Self { approved: Some(_), .. } => State::Approved,
             Self { explained: Some(_), .. } => State::Explained,
             _ => State::Open,
@@ -166,6 +166,11 @@ impl Break {
         Some((&mark.standing, if is_left { &mark.run } else { series.runs_through(through).last()? }))
     }
 
+    /// The last run that has found it.
+    pub fn finder<'a>(&'a self, series: &'a Series, through: u64) -> Option<&'a Run> {
+        self.last(series, through).map(|(standing, run)| standing.gone.as_ref().map_or(run, |(_, finder)| finder))
+    }
+
     /// As it stands in a run of its series, if that has found it.
     pub fn found_in(&self, run: &Run, through: u64) -> Option<&Standing> {
         let entry = run.origin.entry;
@@ -174,19 +179,30 @@ impl Break {
         Some(&later.find(|mark| mark.run.origin.entry == entry).unwrap_or(found).standing)
     }
 
-    /// As the runs of just this basis have left it, whatever others have found. `None` if none of them has found it.
-    pub fn of_basis<'a>(
+    /// As it stands in the last run of just this basis that has found it.
+    pub fn found_under<'a>(
         &self,
-        id: BreakId,
         series: &'a Series,
         basis: &Basis,
         through: u64,
-    ) -> Option<(Standing, &'a Arc<Run>)> {
-        let mut runs = series.runs_of(basis, through);
-        let last = runs.clone().next()?;
-        let (finder, standing) = runs.find_map(|run| Some((run, self.found_in(run, through)?)))?;
-        let gone =
-            (!Arc::ptr_eq(finder, last)).then(|| (last.terms.fate_of(id, &series.fund, &finder.terms), finder.clone()));
+    ) -> Option<(&Standing, &'a Arc<Run>)> {
+        series.runs_of(basis, through).find_map(|run| Some((self.found_in(run, through)?, run)))
+    }
+
+    /// What the later runs of the finder's own basis have made of it.
+    pub fn fate_after(&self, finder: &Run, through: u64) -> Option<Fate> {
+        let marks = self.marks_through(through).iter().rev();
+        let own = marks.filter(|mark| mark.step == Step::Gone && mark.run.terms.basis == finder.terms.basis);
+        let mut fates = own.filter_map(|mark| mark.standing.gone.as_ref());
+        fates.find(|(_, run)| run.origin.entry == finder.origin.entry).map(|(fate, _)| *fate)
+    }
+
+    /// As the runs of just this basis have left it, whatever others have found. `None` if none of them has found it.
+    pub fn of_basis<'a>(&self, series: &'a Series, basis: &Basis, through: u64) -> Option<(Standing, &'a Arc<Run>)> {
+        let (last, (standing, finder)) =
+            (series.runs_of(basis, through).next()?, self.found_under(series, basis, through)?);
+        let fate = || self.fate_after(finder, through).unwrap_or(Fate::Unproved);
+        let gone = (!Arc::ptr_eq(finder, last)).then(|| (fate(), finder.clone()));
         Some((Standing { gone, ..standing.only_of(basis) }, last))
     }
 }

@@ -1,5 +1,6 @@
 use crate::entry::Entry;
 use crate::holes::Hole;
+use crate::reach::Disputes;
 use crate::*;
 use corvid::{Address, B256};
 use ledger::{PeriodName, Role, User};
@@ -13,6 +14,19 @@ struct Firm {
     lines: Vec<Vec<u8>>,
     periods: Vec<Closed>,
     last_break: usize,
+    disputed_from: Option<u64>,
+    resolved: Vec<u64>,
+}
+
+/// A run that says the same of every break.
+impl Witness for Fate {
+    fn had_same_wallets(&self, _: &str, _: &Basis) -> bool {
+        true
+    }
+
+    fn testify(&self, _: &Finding) -> Fate {
+        *self
+    }
 }
 
 /// "oak's" sees only that fund.
@@ -66,8 +80,9 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
         method: Method::default(),
         by_wallet: Default::default(),
         set_aside: Default::default(),
-        breaks_set_aside: Default::default(),
         is_material_in_aggregate: false,
+        small_values: Default::default(),
+        resolved_disputes: 0,
     }
 }
 
@@ -92,7 +107,8 @@ fn in_short(rows: &[Row]) -> String {
 impl Firm {
     fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
         let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
-        read(Reader { registers, through, user: &user(name), periods, last_break: *last_break, went_back: None })
+        let (user, disputes) = (&user(name), Disputes { from: self.disputed_from, resolved: &self.resolved });
+        read(Reader { registers, through, user, periods, last_break: *last_break, went_back: None, disputes })
     }
 
     fn add(&mut self, by: &str, decide: impl FnOnce(Reader) -> Result<Act>) -> Result<()> {
@@ -128,13 +144,13 @@ impl Firm {
         self.add("bob", |it| it.approve(named(id, Some(period), None))).unwrap();
     }
 
-    /// Each time the books are others.
+    /// Each time the books are others, and what it does not find agrees exactly.
     fn save(&mut self, terms: Terms, findings: &[Finding]) {
-        self.save_as(Terms { books_sha256: ledger::digest(&self.lines.len()), ..terms }, findings, &[]);
+        self.save_as(Terms { books_sha256: ledger::digest(&self.lines.len()), ..terms }, findings, Fate::Cleared);
     }
 
-    fn save_as(&mut self, terms: Terms, findings: &[Finding], set_aside: &[Finding]) {
-        self.add("ann", |it| it.save(terms, findings.into(), set_aside.iter().cloned(), |_| false)).unwrap();
+    fn save_as(&mut self, terms: Terms, findings: &[Finding], witness: Fate) {
+        self.add("ann", |it| it.save(terms, findings.into(), &witness)).unwrap();
     }
 
     fn balances(&mut self, block: u8, findings: &[Finding]) {
@@ -177,7 +193,7 @@ fn a_break_keeps_its_sign_off_until_its_difference_changes_or_it_goes() {
     // Neither the old amount nor a return brings an approval back.
     firm.balances(3, &[balance("oak", 2, 20), balance("oak", 3, 30)]);
     assert_eq!(firm.list(false), "B-1 10 Cleared, B-2 20 Open, B-3 30 Open, B-4 40 Cleared");
-    let saved = firm.read("ann", |it| it.saved("FY25".parse().unwrap())).unwrap().1;
+    let saved = firm.read("ann", |it| it.saved("FY25".parse().unwrap())).unwrap().counts;
     assert_eq!(saved, Saved { added: 0, reopened: 2, cleared: 2, set_aside: 0 });
 }
 
@@ -235,10 +251,7 @@ fn a_limited_user_learns_nothing_of_other_funds() {
     assert!(matches!(firm.explain("oak's", 1), Err(Error::NotFound(_))));
     assert!(matches!(firm.page("yew's", Filter::default(), None, 9), Err(Error::NotFound(_))));
     let of_elm = terms(Compared::Balances, &["elm"], 3);
-    assert!(matches!(
-        firm.add("oak's", |it| it.save(of_elm, Vec::new(), std::iter::empty(), |_| false)),
-        Err(Error::Forbidden(_))
-    ));
+    assert!(matches!(firm.add("oak's", |it| it.save(of_elm, Vec::new(), &Fate::Cleared)), Err(Error::Forbidden(_))));
 }
 
 #[test]
@@ -272,7 +285,7 @@ fn a_package_has_the_breaks_of_its_own_runs_whatever_others_find_and_whatever_is
     firm.balances(3, &[balance("oak", 1, 1), balance("oak", 2, 5), balance("oak", 5, 1)]);
     assert_eq!((firm.list(false), firm.list(true)), (nightly.into(), String::new()));
     let of_yew = firm.read("ann", |it| it.schedule(name("FY"), &names(&["yew"]))).unwrap();
-    assert_eq!((of_yew.runs.len(), of_yew.books.len()), (0, 0));
+    assert_eq!((of_yew.runs.len(), of_yew.last_runs.len()), (0, 0));
 }
 
 #[test]
@@ -318,7 +331,7 @@ fn a_run_of_transactions_clears_only_what_lies_within_it() {
     assert_eq!(firm.list(false), "B-1 1 Open, B-2 2 Cleared, B-3 5 Open, B-4 3 Open, B-5 4 Cleared, B-6 3 Open");
     firm.sign_off(1);
     firm.save(terms_of(basis(0, 10), &["oak"]), &[unrecorded(1, 1)]);
-    let all = "B-1 1 Approved, B-2 2 Cleared, B-3 5 Cleared, B-4 3 Cleared, B-5 4 Cleared, B-6 3 Cleared";
+    let all = "B-1 1 Approved, B-2 2 Cleared, B-3 5 SetAside, B-4 3 Cleared, B-5 4 Cleared, B-6 3 Cleared";
     assert_eq!((firm.list(false), firm.list(true)), (all.into(), String::new()));
 }
 
@@ -351,10 +364,7 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
         ["B-1 1 Open", "B-3 3 Open"]
     );
     assert!([1, 2].iter().all(|&id| matches!(firm.explain("ann", id), Err(Error::Unavailable(_)))));
-    assert!(matches!(
-        firm.add("ann", |it| it.save(of_oak(3), Vec::new(), std::iter::empty(), |_| false)),
-        Err(Error::Unavailable(_))
-    ));
+    assert!(matches!(firm.add("ann", |it| it.save(of_oak(3), Vec::new(), &Fate::Cleared)), Err(Error::Unavailable(_))));
     assert!(
         firm.read("ann", |it| it.rows(None, None).is_err()) && firm.read("elm's", |it| it.rows(None, None).is_ok())
     );
@@ -368,62 +378,93 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
 }
 
 #[test]
-fn a_break_that_another_way_of_comparing_may_hide_is_set_aside_until_the_same_way_clears_it() {
+fn only_a_witness_under_the_same_reading_clears_a_break_and_only_until_other_books_take_its_place() {
     let (first, found) = (terms(Compared::Balances, &["oak"], 1), [balance("oak", 1, 1)]);
     let other_books = Terms { books_sha256: B256::repeat_byte(1), ..first.clone() };
-    let rounded = Some(reconciliation::Policy { places: Some(2), ..Default::default() });
-    for (later, set_aside) in [
-        (first.clone(), &[][..]),
-        (other_books.clone(), &found),
-        (Terms { by_wallet: names(&["oak"]), ..other_books.clone() }, &[]),
-        (Terms { policy: rounded, ..other_books.clone() }, &[]),
-        (Terms { method: Method { window_days: Some(366), ..Method::default() }, ..other_books.clone() }, &[]),
-        (
-            Terms {
-                method: Method { reading: names(&["date_order=dmy"]), ..Method::default() },
-                ..other_books.clone()
-            },
-            &[],
-        ),
+    let read = |option, terms: &Terms| Terms {
+        method: Method { reading: names(&[option]), ..Method::default() },
+        ..terms.clone()
+    };
+    let in_zone = Terms { method: Method { zone: Some("+14:00".into()), ..Method::default() }, ..other_books.clone() };
+    for (later, witness, fate) in [
+        (other_books.clone(), Fate::Differs, Fate::Differs),
+        (read("ignore_columns=direction", &other_books), Fate::Cleared, Fate::OtherReading),
+        (read("sheet=Adjusted", &first), Fate::Cleared, Fate::OtherReading),
+        (in_zone, Fate::Cleared, Fate::OtherReading),
     ] {
         let mut firm = Firm::default();
         firm.close("FY", basis(0, 1));
-        firm.save_as(first.clone(), &found, &[]);
+        firm.save_as(first.clone(), &found, Fate::Cleared);
         for _ in 0..2 {
-            firm.save_as(later.clone(), &[], set_aside);
+            firm.save_as(later.clone(), &[], witness);
             assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 SetAside"; 2]);
+            assert_eq!(firm.read("ann", |it| it.row(BreakId(1), None)).unwrap().reason, fate.reason());
+            firm.save_as(read("ignore_text=Revised", &other_books), &[], Fate::Cleared);
+            assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 Cleared"; 2]);
         }
-        firm.save_as(other_books.clone(), &[], &[]);
-        assert_eq!([firm.package("FY"), firm.list(false)], ["B-1 1 Cleared"; 2]);
     }
 }
 
 #[test]
-fn a_row_that_moves_to_another_date_is_not_cleared_by_a_new_policy_that_sets_it_aside() {
-    let threshold = |it: &str| reconciliation::Policy { threshold: it.parse().ok(), ..Default::default() };
-    let under = |policy, books| Terms {
-        policy: Some(threshold(policy)),
-        books_sha256: B256::repeat_byte(books),
-        ..terms(Compared::Transactions, &["oak"], 1)
-    };
-    for (policy, token, state) in [("100", 1, "SetAside"), ("5", 1, "Cleared"), ("100", 2, "Cleared")] {
-        let mut firm = Firm::default();
-        firm.close("FY", basis(0, 1));
-        firm.save_as(under("5", 1), &[booked("05-01", 2, 9)], &[]);
-        firm.save_as(under(policy, 2), &[], &[Finding { token: Address::repeat_byte(token), ..booked("05-02", 2, 4) }]);
-        assert_eq!([firm.package("FY"), firm.list(false)], [0; 2].map(|_| format!("B-1 9 {state}")));
+fn a_nightly_run_is_no_witness_for_a_package_and_hides_none() {
+    let at = |block| terms(Compared::Balances, &["oak"], block);
+    let (mut firm, found) = (Firm::default(), [balance("oak", 1, 1)]);
+    firm.close("FY", basis(0, 1));
+    [1, 2].into_iter().for_each(|block| firm.save(at(block), &found));
+    for (block, witness, in_package, in_register) in [
+        (1, Fate::Cleared, "Cleared", "Open"),
+        (1, Fate::Differs, "SetAside", "Open"),
+        (3, Fate::Cleared, "SetAside", "Cleared"),
+        (4, Fate::Differs, "SetAside", "Cleared"),
+        (3, Fate::Differs, "SetAside", "SetAside"),
+    ] {
+        firm.save_as(at(block), &[], witness);
+        assert_eq!([firm.package("FY"), firm.list(false)], [in_package, in_register].map(|it| format!("B-1 1 {it}")));
     }
 }
 
 #[test]
-fn a_small_row_that_was_a_break_only_with_others_is_not_cleared_by_another_date() {
-    for (is_material_in_aggregate, state) in [(true, "SetAside"), (false, "Cleared")] {
-        let (mut firm, usual) = (Firm::default(), || terms(Compared::Transactions, &["oak"], 1));
-        firm.close("FY", basis(0, 1));
-        firm.save_as(Terms { is_material_in_aggregate, ..usual() }, &[booked("05-01", 2, 9)], &[]);
-        firm.save_as(Terms { books_sha256: B256::repeat_byte(7), ..usual() }, &[], &[booked("05-02", 2, 9)]);
-        assert_eq!(firm.package("FY"), format!("B-1 9 {state}"));
+fn a_run_under_older_lists_leaves_a_break_and_one_under_newer_lists_sets_it_aside() {
+    let under = |tokens_version| terms_of(Basis { tokens_version, ..basis(0, 1).of_balances() }, &["oak"]);
+    let mut firm = Firm::default();
+    firm.save(under(2), &[balance("oak", 1, 1)]);
+    for (version, state) in [(1, "B-1 1 Open"), (3, "B-1 1 SetAside"), (2, "B-1 1 Cleared")] {
+        firm.save(under(version), &[]);
+        assert_eq!(firm.list(false), state);
     }
+}
+
+#[test]
+fn a_lost_run_of_another_register_stops_the_listings_of_its_period() {
+    let (mut firm, of_oak) = (Firm::default(), || terms(Compared::Balances, &["oak"], 1));
+    firm.close("FY", basis(0, 1));
+    firm.save(of_oak(), &[balance("oak", 1, 1)]);
+    firm.save(Terms { register: name("other"), ..of_oak() }, &[]);
+    firm.lose(2, None);
+    let of_period = Filter { period: Some(name("FY")), ..Filter::default() };
+    assert!(matches!(firm.page("ann", of_period, None, 9), Err(Error::Unavailable(_))));
+    firm.read("ann", |it| {
+        assert!(matches!(it.row(BreakId(1), Some(name("FY"))), Err(Error::Unavailable(_))));
+        assert!(it.in_periods(BreakId(1)).is_empty());
+        assert!(it.warnings_of_break(BreakId(1), None).unwrap()[0].contains("is unknown"));
+    });
+    assert_eq!(firm.list(false), "B-1 1 Open");
+}
+
+#[test]
+fn a_run_that_saw_disputed_blocks_must_be_saved_again_even_after_the_resolution() {
+    let (mut firm, late) = (Firm::default(), || Terms { until_block: Some(70), ..terms_of(basis(0, 9), &["oak"]) });
+    firm.close("FY", basis(0, 9));
+    firm.save(late(), &[unrecorded(5, 1)]);
+    firm.explain("ann", 1).unwrap();
+    for (disputed_from, resolved) in [(Some(64), vec![]), (None, vec![127])] {
+        (firm.disputed_from, firm.resolved) = (disputed_from, resolved);
+        assert!(matches!(firm.approve("bob", 1, None), Err(Error::Conflict(why)) if why.contains("disputed")));
+        assert!(firm.read("ann", |it| it.schedule(name("FY"), &names(&["oak"])).is_err()));
+    }
+    firm.save(late(), &[unrecorded(5, 1)]);
+    firm.approve("bob", 1, None).unwrap();
+    assert_eq!(firm.package("FY"), "B-1 1 Approved");
 }
 
 #[test]
@@ -441,21 +482,21 @@ fn a_row_in_the_wrong_period_loses_its_sign_off_if_its_date_changes() {
 }
 
 #[test]
-fn a_package_has_each_difference_once_as_the_last_register_has_it() {
+fn a_package_has_the_breaks_of_every_register_and_only_those_of_the_last_stand() {
     let (mut firm, in_register) =
         (Firm::default(), |register| Terms { register: name(register), ..terms(Compared::Balances, &["oak"], 1) });
     firm.close("FY", basis(0, 1));
     firm.save(in_register("b"), &[balance("oak", 1, 1), balance("oak", 2, 2)]);
     (1..=2).for_each(|id| firm.sign_off(id));
     firm.save(in_register("a"), &[balance("oak", 1, 5)]);
-    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Open");
+    assert_eq!(firm.package("FY"), "B-1 1 Superseded, B-2 2 Superseded, B-3 5 Open");
     firm.save(in_register("a"), &[]);
-    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Cleared");
+    assert_eq!(firm.package("FY"), "B-1 1 Superseded, B-2 2 Superseded, B-3 5 Cleared");
     firm.save(in_register("b"), &[balance("oak", 1, 1)]);
-    assert_eq!(firm.package("FY"), "B-1 1 Approved, B-2 2 Cleared");
+    assert_eq!(firm.package("FY"), "B-1 1 Approved, B-2 2 Cleared, B-3 5 Superseded");
     // The other register's books may have the cleared one again, and set it aside.
-    firm.save_as(in_register("a"), &[], &[balance("oak", 2, 2)]);
-    assert_eq!(firm.package("FY"), "B-2 2 Superseded, B-3 5 Cleared");
+    firm.save(in_register("a"), &[]);
+    assert_eq!(firm.package("FY"), "B-1 1 Superseded, B-2 2 Superseded, B-3 5 Cleared");
 }
 
 #[test]
@@ -540,4 +581,10 @@ fn the_stored_form_of_entries_is_read() {
     let row = firm.read("ann", |it| it.row(BreakId(1), None)).unwrap();
     assert_eq!((row.explained_by.unwrap(), row.approved_by.unwrap()), ("ann".into(), "bob".into()));
     assert_eq!((row.events[0].to_string(), &*row.files[0].name, row.run_block), ("167/0/2".into(), "advice.pdf", 300));
+    // That release called it cleared, with no witness.
+    let row = firm.read("ann", |it| it.row(BreakId(2), None)).unwrap();
+    assert_eq!((row.state, row.reason), (State::SetAside, Fate::Unproved.reason()));
+    let last = firm.read("ann", |it| it.registers()).unwrap()[0].last_run.basis;
+    firm.save(terms_of(last, &["Oak"]), &[]);
+    assert_eq!(firm.list(false), "B-1 -2 Cleared, B-2 -2 Cleared");
 }

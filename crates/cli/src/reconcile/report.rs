@@ -127,7 +127,9 @@ fn saved(run: &Value) -> String {
     );
     let hidden = run["set_aside"].as_u64().filter(|&count| count > 0).map(|count| format!(" Set aside: {count}."));
     let small = (run["material_in_aggregate"] == true).then_some(" The small differences were saved as breaks.");
-    if run.is_null() { String::new() } else { words + &hidden.unwrap_or_default() + small.unwrap_or_default() }
+    let warnings = run["warnings"].as_array().into_iter().flatten().map(|line| format!("\nWARNING: {}", text(line)));
+    let said = words + &hidden.unwrap_or_default() + small.unwrap_or_default() + &String::from_iter(warnings);
+    if run.is_null() { String::new() } else { said }
 }
 
 /// On the screen, values have two places, and whole tokens stand under the plain names of their amounts.

@@ -25,6 +25,8 @@ pub struct ShownBreak {
     /// Its kind, asset, wallet and transaction.
     pub about: Vec<String>,
     pub state: String,
+    /// Why it is set aside.
+    pub reason: Option<&'static str>,
     pub note: String,
     pub events: Vec<String>,
     /// The names of its attachments in the package.
@@ -35,6 +37,13 @@ pub struct ShownBreak {
 }
 
 impl BreakList {
+    /// How many are not cleared, in words.
+    pub fn unresolved(&self) -> Option<String> {
+        let counts = self.counts.iter().filter(|(state, count)| *count > 0 && state != "Cleared");
+        let counts = Vec::from_iter(counts.map(|(state, count)| format!("{count} {}", state.to_lowercase())));
+        (!counts.is_empty()).then(|| format!("{BREAKS_TABLE} has breaks: {}.", counts.join(", ")))
+    }
+
     pub(super) fn markup(&self) -> Markup {
         let all: usize = self.counts.iter().map(|(_, count)| count).sum();
         let headings = ["Break", "Fund", "Of", "State", "Explanation", "Explained by", "Approved by"];
@@ -51,7 +60,7 @@ impl BreakList {
                 p {
                     @for (state, count) in &self.counts { (state) ": " (count) ". " }
                     "An approved break is still a break. One that is set aside or superseded may still be in the books: "
-                    "the last run has compared them in another way, or is of another register. Explanations are their authors' words, and nothing here proves them. "
+                    "the last run has not shown that it agrees exactly, or is of another register. Explanations are their authors' words, and nothing here proves them. "
                     @if self.shown.len() < all { "These are " (self.shown.len()) " of " (all) " breaks. " }
                     a href=(BREAKS_TABLE) { (BREAKS_TABLE) } " has them all."
                 }
@@ -67,7 +76,7 @@ impl ShownBreak {
             td { (self.id) }
             td { bdi.name { (self.fund) } }
             td { @for line in &self.about { bdi { (line) } br; } }
-            td { (self.state) }
+            td { (self.state) @if let Some(reason) = self.reason { br; (reason) } }
             td {
                 @for line in self.note.lines() { bdi { (line) } br; }
                 @for event in &self.events { "Event " (event) br; }

@@ -1,5 +1,8 @@
 //! Registers of breaks, by the command line and over HTTP. `archives::breaks` has what they survive.
 
+mod clearing;
+mod packages;
+
 use crate::operations::{cli, text, verdict};
 use crate::world::{SMALL_CHAIN, Turn, World};
 use anyhow::{Context, Result, ensure};
@@ -42,12 +45,15 @@ impl Desk {
         Ok(Self { token: added["token"].as_str().context("a token")?.into(), ..Self::of_admin(dir, cluster) })
     }
 
-    /// It must end with `status`. Gives its output, or its error if that is 2.
-    pub async fn run(&self, status: i32, line: &str) -> Result<String> {
+    async fn output(&self, line: &str) -> Result<std::process::Output> {
         let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_ledgerproof"));
         command.current_dir(&self.dir).args(line.split(' ').map(|word| word.replace("NOTE", NOTE)));
-        let output = command.env("LEDGERPROOF_URL", self.urls.join(",")).env("LEDGERPROOF_TOKEN", &self.token).output();
-        let output = output.await?;
+        Ok(command.env("LEDGERPROOF_URL", self.urls.join(",")).env("LEDGERPROOF_TOKEN", &self.token).output().await?)
+    }
+
+    /// It must end with `status`. Gives its output, or its error if that is 2.
+    pub async fn run(&self, status: i32, line: &str) -> Result<String> {
+        let output = self.output(line).await?;
         let [printed, said] = [output.stdout, output.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
         ensure!(output.status.code() == Some(status), "`{line}` ended with {}: {printed:.2000}{said}", output.status);
         Ok(if status == 2 { said } else { printed })
@@ -115,6 +121,11 @@ impl Desk {
 
 /// Oak has 1,000 of `CASH` and 50 of `GOLD`, and Elm 300 of `CASH`. The last node only answers.
 pub async fn firm() -> Result<(World, [Desk; 3])> {
+    firm_with(&[]).await
+}
+
+/// The same with `more` receipts: the block, the token, the wallet and the amount of each.
+async fn firm_with(more: &[(u64, u64, u64, u64)]) -> Result<(World, [Desk; 3])> {
     let log = |(block, token, wallet, amount): (u64, u64, u64, u64)| {
         let topics = [corvid::B256::new(TRANSFER).to_string(), format!("{:#066x}", 9), format!("{wallet:#066x}")];
         format!(
@@ -123,8 +134,9 @@ pub async fn firm() -> Result<(World, [Desk; 3])> {
         )
     };
     let turn = Turn::take().await?;
-    turn.site
-        .write("logs.jsonl", &[(50, CASH, OAK, 1000), (60, GOLD, OAK, 50), (70, CASH, ELM, 300)].map(log).concat())?;
+    let mut receipts = [&[(50, CASH, OAK, 1000), (60, GOLD, OAK, 50), (70, CASH, ELM, 300)], more].concat();
+    receipts.sort_unstable();
+    turn.site.write("logs.jsonl", &String::from_iter(receipts.into_iter().map(log)))?;
     let profile = format!("{SMALL_CHAIN}history_days = 365\nextra_events = \"logs.jsonl\"");
     let world = World::in_turn(turn, &profile, &["workers=1", "workers=1", "workers=1", "roles=query"]).await?;
     world.cluster.start()?;
@@ -424,8 +436,8 @@ async fn books_that_leave_out_a_wallet_or_a_hash_clear_no_break_that_it_showed()
     let [time, hash] = ["time", "tx_hash"].map(|it| moved[it].as_str().unwrap_or_default());
     for (amounts, hash, status, expected) in [
         (&[300][..], &*format!("{:#066x}", 7), 1, "B-3 -300 open, B-4 300 open"),
-        (&[100, 200], "", 0, "B-3 -300 cleared, B-4 300 set_aside"),
-        (&[300], "", 0, "B-3 -300 cleared, B-4 300 set_aside"),
+        (&[100, 200], "", 0, "B-3 -300 set_aside, B-4 300 set_aside"),
+        (&[300], "", 0, "B-3 -300 set_aside, B-4 300 set_aside"),
         (&[300], hash, 0, "B-3 -300 cleared, B-4 300 cleared"),
     ] {
         let rows = String::from_iter(amounts.iter().map(|amount| format!("\nElm,{time},{cash},{amount},{hash}")));

@@ -205,7 +205,7 @@ async fn a_closed_period_stands_and_corrections_show_as_restatements() -> Result
         assert_refused(as_clerk(line).await, "[forbidden]");
     }
     as_clerk(&format!("certify --period Q1 --out {}", text(&folder))).await?;
-    assert_eq!(fs::read_dir(folder)?.count(), 4, "one certificate, two indexes and the manifest");
+    assert_eq!(fs::read_dir(folder)?.count(), 5, "one certificate, two indexes, the warnings and the manifest");
     Ok(())
 }
 
@@ -223,7 +223,7 @@ async fn a_package_is_replayed_whole_and_rejected_if_any_file_is_missing_added_o
 
     let read = |name: &str| fs::read_to_string(firm.path("all").join(name));
     let funds = firm.0.chain.funds()?.names().len() + 1 + ODD_NAMES.len();
-    assert_eq!(fs::read_dir(firm.path("all"))?.count(), funds + 4);
+    assert_eq!(fs::read_dir(firm.path("all"))?.count(), funds + 5);
     assert!(read("index.html")?.contains("&lt;b&gt;a") && !read("index.html")?.contains("<b>a"));
     assert!(read("index.csv")?.contains(",USDX,1.5") && !read("index.csv")?.contains("\n=a"));
 

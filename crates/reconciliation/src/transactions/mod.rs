@@ -7,6 +7,7 @@ mod account;
 mod answer;
 mod by_amount;
 mod by_hash;
+mod exact;
 mod input;
 mod leftovers;
 mod netting;
@@ -17,6 +18,7 @@ mod splits;
 
 pub(crate) use answer::is_zero;
 pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled, is_impossible};
+pub use exact::Pairs;
 pub use input::{DAY_MS, Direction, Entry, Leg, Terms, When};
 pub use netting::Netting;
 

@@ -145,7 +145,7 @@ struct Listing {
 
 /// A page of a register's breaks, by ID.
 #[utoipa::path(get, path = "/v1/breaks", params(Listing), responses(
-    (status = OK, body = Object, description = "`last_run`, `next`, and `breaks`: `id`, `fund`, `token`, `kind`, `books`, \
+    (status = OK, body = Object, description = "`last_run`, `next`, `warnings`, and `breaks`: `id`, `fund`, `token`, `kind`, `books`, \
         `chain`, `difference`, `state`, `version`, `note`, `events`, `files`, `explained_by` and `approved_by` of each."),
     ApiError,
 ))]
@@ -181,13 +181,15 @@ struct Shown {
     #[serde(flatten)]
     row: Row,
     periods: Vec<InPeriod>,
+    warnings: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     history: Vec<History>,
 }
 
 impl Shown {
     fn new(reader: Reader, id: BreakId, period: Option<PeriodName>) -> workpapers::Result<Self> {
-        Ok(Self { row: reader.row(id, period)?, periods: reader.in_periods(id), history: Vec::new() })
+        let warnings = reader.warnings_of_break(id, period)?;
+        Ok(Self { row: reader.row(id, period)?, periods: reader.in_periods(id), warnings, history: Vec::new() })
     }
 }
 
@@ -288,7 +290,7 @@ impl SentFile {
 
 /// Explains a break, in place of any earlier explanation. It needs the header `Change-Id`.
 #[utoipa::path(post, path = "/v1/breaks/{id}/explanation", params(Seen), request_body = Explaining, responses(
-    (status = OK, body = Object, description = "The break, as it is listed, and its `periods`."),
+    (status = OK, body = Object, description = "The break, as it is listed, its `periods` and `warnings`."),
     ApiError,
 ))]
 async fn explain(
@@ -319,7 +321,7 @@ async fn explain(
 
 /// Approves another person's explanation. It needs the header `Change-Id`.
 #[utoipa::path(post, path = "/v1/breaks/{id}/approval", params(Seen), responses(
-    (status = OK, body = Object, description = "The break, as it is listed, and its `periods`."),
+    (status = OK, body = Object, description = "The break, as it is listed, its `periods` and `warnings`."),
     ApiError,
 ))]
 async fn approve(

@@ -1,5 +1,6 @@
 //! Certificates and proofs. They are given for certified blocks only, and noted in the query log like any answer.
 
+mod included;
 mod issuer;
 mod openings;
 mod package;

@@ -3,6 +3,7 @@
 pub mod policy;
 mod saving;
 pub mod transactions;
+mod witness;
 
 use super::App;
 use super::admitting::Pass;
@@ -19,19 +20,20 @@ use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use corvid::{Height, Span};
-use futures::future::OptionFuture;
 use holdings::{Books, Reconciliation, SharedWallet, Warnings};
 use ledger::warning::{self, Warning};
 use policy::{Asked, PolicyParams, check_threshold};
 use query::Bound;
 use reconciliation::transactions::{Bridge, Counts, Reconciled};
 use reconciliation::{Assessment, Materiality, NamedWallets, Verdict, by_value};
-use saving::{Matching, SaveParams, Saved, Scope, saving};
+use saving::{Found, Matching, RoundedOff, SaveParams, Scope, saving};
 use serde::Serialize;
 use std::sync::Arc;
 use tokio::task::block_in_place;
 use transactions::{MatchParams, Matched};
 use utoipa_axum::{router::OpenApiRouter, routes};
+use witness::Exact;
+use workpapers::SavedRun;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new().routes(routes!(reconcile)).routes(routes!(reconcile_transactions))
@@ -81,7 +83,7 @@ struct Reply<Row, Own> {
     warnings: Warnings,
     shared_wallets: Vec<SharedWallet>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    saved: Option<Saved>,
+    saved: Option<SavedRun>,
 }
 
 impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row, Own> {
@@ -150,16 +152,17 @@ async fn reconcile(
         shared_wallets((&upload.caller, &memory), (bound.block, &bound), |it| books.funds.contains_key(it))?;
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
-    let compared = books.funds.keys().filter(|_| saving.is_some()).cloned().collect();
-    let scope = Scope {
-        bound: &bound,
-        balances: Some(&books),
-        matched: None,
-        funds: compared,
-        materiality: materiality.as_ref(),
-        named_wallets: named_wallets.as_ref(),
-    };
-    let saved = OptionFuture::from(saving.map(|it| it.save(&node, &memory, scope, &breaks))).await.transpose()?;
+    let mut saved = None;
+    if let Some(saving) = saving {
+        let (materiality, named_wallets) = (materiality.as_ref(), named_wallets.as_ref());
+        let funds = books.funds.keys().cloned().collect();
+        let scope = Scope { bound: &bound, matched: None, funds, materiality, named_wallets };
+        let is_material = materiality.and_then(Materiality::material_in_aggregate).is_some();
+        let is_saved = |row: &holdings::Break| row.assessment.is_saved(is_material);
+        let witness = block_in_place(|| Exact::of_balances(&bound, &books, &breaks, is_saved));
+        let rows = Vec::from_iter(breaks.iter().map(|row| row as &dyn Found));
+        saved = Some(saving.save((&node, &memory), scope, &rows, &witness).await?);
+    }
     block_in_place(|| drop(books));
     let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
     Ok(unread.noted_on(reply.send(&bound, Vec::new(), |row| &row.assessment).await))
@@ -211,18 +214,20 @@ async fn reconcile_transactions(
         marked_tokens: answer.marked,
     };
     let (funds, named_wallets) = (entries.len(), question.named_wallets.clone());
-    let compared = entries.keys().filter(|_| saving.is_some()).cloned().collect();
-    let matched = Some(Matching { question: &question, cut_offs, until_block: own.until_block, zone: &own.zone });
-    let scope = Scope {
-        bound: &bound,
-        balances: None,
-        matched,
-        funds: compared,
-        materiality: materiality.as_ref(),
-        named_wallets: named_wallets.as_ref(),
-    };
-    let saved = OptionFuture::from(saving.map(|it| it.save(&node, &memory, scope, &breaks))).await.transpose()?;
-    block_in_place(|| drop(question));
+    let mut saved = None;
+    if let Some(saving) = saving {
+        let (materiality, named_wallets) = (materiality.as_ref(), named_wallets.as_ref());
+        let matched = Some(Matching { question: &question, cut_offs, until_block: own.until_block, zone: &own.zone });
+        let scope =
+            Scope { bound: &bound, matched, funds: entries.keys().cloned().collect(), materiality, named_wallets };
+        let rounded = Vec::from_iter(own.bridges.iter().filter_map(RoundedOff::of));
+        let rows = breaks.iter().map(|row| row as &dyn Found).chain(rounded.iter().map(|row| row as _));
+        let mut rows = Vec::from_iter(rows);
+        block_in_place(|| rows.sort_by_key(|row| row.fund()));
+        let witness = Exact::of_transactions(&bound, &answer.pairs, named_wallets);
+        saved = Some(saving.save((&node, &memory), scope, &rows, &witness).await?);
+    }
+    block_in_place(|| drop((question, answer.pairs)));
     let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
     let doubts = vec![Warning::MatchedWithoutHash(counts.without_hash), Warning::MatchedAsNetAmount(counts.netted)];
     Ok(unread.noted_on(reply.send(&bound, doubts, |row| &row.assessment).await))

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Fate;
 use crate::tests::{balance, named, terms, user};
 use crate::{Attachment, Compared, Explanation};
 use futures::poll;
@@ -46,7 +47,7 @@ fn request(id: u128) -> Request {
 }
 
 fn save(reader: Reader, _: &State) -> Result<Act> {
-    reader.save(terms(Compared::Balances, &["oak"], 9), vec![balance("oak", 1, 5)], std::iter::empty(), |_| false)
+    reader.save(terms(Compared::Balances, &["oak"], 9), vec![balance("oak", 1, 5)], &Fate::Cleared)
 }
 
 async fn explain(papers: &Workpapers, attached: Option<usize>) -> Result<()> {

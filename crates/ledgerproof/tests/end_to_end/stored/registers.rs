@@ -18,8 +18,8 @@ const KINDS: [&str; 9] = [
     r#"{"opened":"#,
     r#"{"kept":"#,
     r#"{"moved":"#,
-    r#","cleared"]"#,
-    r#","set_aside"]"#,
+    r#","cleared"]}"#,
+    r#","differs"]}"#,
     r#","passed"]"#,
 ];
 

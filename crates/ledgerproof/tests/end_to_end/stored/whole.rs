@@ -44,8 +44,26 @@ pub async fn ask(site: &Site, manifest: &Manifest, command: &[String]) -> Result
 fn unpack(site: &Site, archive: &Path) -> Result<Stored> {
     println!("{}", archive.display());
     super::unpack(site, archive)?;
-    let stored = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
+    let mut stored: Stored = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
+    if is_of(archive, "0.7.") {
+        stored.answers.iter_mut().for_each(|(_, answer)| set_cleared_aside(answer));
+    }
     Ok(Stored { has_former_rules: is_of(archive, "0.5."), ..stored })
+}
+
+/// 0.7.0 kept no witness, so what it called cleared is now set aside.
+fn set_cleared_aside(answer: &mut Value) {
+    match answer {
+        Value::String(state) if state == "cleared" => *state = "set_aside".into(),
+        Value::Array(all) => all.iter_mut().for_each(set_cleared_aside),
+        Value::Object(all) => {
+            if let [Some(cleared), Some(set_aside)] = ["cleared", "set_aside"].map(|it| all.get(it)?.as_u64()) {
+                (all["cleared"], all["set_aside"]) = (0.into(), (cleared + set_aside).into());
+            }
+            all.values_mut().for_each(set_cleared_aside);
+        }
+        _ => {}
+    }
 }
 
 /// A new disk has this file until it has its copies of the query log.
@@ -247,7 +265,14 @@ async fn assert_starts_whole(site: &Site, manifest: &Manifest, then: &Stored) ->
 fn assert_same_breaks(stored: &Path, again: &Path) -> Result<()> {
     for file in files_under(stored) {
         let name = file.strip_prefix(stored)?;
-        if ["breaks.csv", "advice"].iter().any(|part| name.to_string_lossy().contains(part)) {
+        if name.ends_with("breaks.csv") {
+            // Columns are only added at the end.
+            let read = |path| csv::ReaderBuilder::new().has_headers(false).from_path(path)?.into_records().collect();
+            let (then, mut now): (csv::Result<Vec<_>>, Vec<_>) = (read(file.clone()), read(again.join(name))?);
+            let then = then?;
+            now.iter_mut().for_each(|row| row.truncate(then[0].len()));
+            assert_eq!(now, then, "{}", file.display());
+        } else if name.to_string_lossy().contains("advice") {
             assert_eq!(fs::read_to_string(again.join(name))?, fs::read_to_string(&file)?, "{}", file.display());
         }
     }

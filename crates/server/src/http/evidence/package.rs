@@ -1,9 +1,10 @@
 //! A closed period's package, as one ZIP file: a certificate for each fund, two indexes, the breaks and the signed manifest.
 
+use super::included::{Including, noted};
 use super::issuer::{CutOffs, Issuer, secret};
 use super::openings::openings;
 use super::packing::{Packed, Packer};
-use super::schedule::{SavedBooks, Scheduled};
+use super::schedule::Scheduled;
 use super::{Kind, ROW_BYTES, report};
 use crate::http::App;
 use crate::http::admitting::Pass;
@@ -21,14 +22,14 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
 use corvid::{B256, Height, Span};
-use evidence::package::{BREAKS_WARNINGS, FileNames, INCLUDED, Manifest};
-use evidence::{Draft, IssueError, Keys, Preparation, Report};
+use evidence::package::{BREAKS_WARNINGS, FileNames, Manifest, OPENINGS_TABLE};
+use evidence::{BreakList, Draft, IssueError, Preparation, Report};
 use futures::{FutureExt, StreamExt, stream};
 use holdings::{HoldingsError, Subject, long_work};
 use ledger::{Period, PeriodName, workpapers::Paper};
 use query::{Bound, Extent};
 use serde::Deserialize;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use utoipa::ToSchema;
 
@@ -43,6 +44,9 @@ const MAX_LISTED_RULES: usize = 30_000_000;
 
 /// About what a row takes in a file.
 const WRITTEN_ROW_BYTES: usize = 200;
+
+/// The most text of warnings in a reply's header. Encoded, it still passes a proxy.
+const TOLD_BYTES: usize = 1200;
 
 /// How often a fund whose history is being read is asked for again. Each attempt waits for some seconds.
 const ATTEMPTS: usize = 100;
@@ -71,7 +75,8 @@ pub struct PackageOrder {
 #[utoipa::path(post, path = "/v1/package", request_body = PackageOrder, responses(
     (status = OK, content_type = "application/zip", description = "A certificate for each fund, `index.html`, \
         `index.csv`, `breaks.csv` and its attachments if a reconciliation was saved, `openings.csv` if an opening balance \
-        is not the closing one of the period before, and the signed `manifest.json`."),
+        is not the closing one of the period before, and the signed `manifest.json`. The header \
+        `Package-Warnings` has their `count`, and the first of them as `warning`, like a query string."),
     ApiError,
 ))]
 pub async fn package(
@@ -122,12 +127,10 @@ pub async fn package(
         Ok::<_, ApiError>((included.collect::<Result<Vec<_>>>()?, sharing(&including.bound)))
     })
     .await?;
-    let (included, of_other_books): (Vec<_>, Vec<_>) = included.into_iter().unzip();
-    let warning =
-        |name| format!("{name:?} is of other books than the last saved run, so the listed breaks are not its own.");
-    list.warnings.extend(of_other_books.into_iter().flatten().map(warning));
+    let included = noted(&node, &caller, included, &mut list).await?;
     let lines = String::from_iter(list.warnings.iter().map(|line| format!("{line}\n")));
     let warnings = (!lines.is_empty()).then(|| Packed::other(BREAKS_WARNINGS.into(), lines.as_bytes())).transpose()?;
+    let told = told(&list, restated.is_some());
     let (stamp, packer) = (
         bound.stamp(),
         Packer::new(
@@ -152,7 +155,24 @@ pub async fn package(
         certificates.chain(stream::iter(table.into_iter().chain(warnings).chain(restated)).map(Ok)).chain(attachments);
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
     let export = Export::prepare(packer.pack(files.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
-    Ok(bounded(stamp, export.send("application/zip")))
+    Ok(bounded(stamp, ([(api::PACKAGE_WARNINGS, told)], export.send("application/zip"))))
+}
+
+/// The value of [`api::PACKAGE_WARNINGS`].
+fn told(list: &BreakList, has_other_openings: bool) -> String {
+    let openings =
+        has_other_openings.then(|| format!("{OPENINGS_TABLE} has balances that differ from the period before."));
+    let lines = Vec::from_iter(list.unresolved().into_iter().chain(openings).chain(list.warnings.iter().cloned()));
+    let mut told = form_urlencoded::Serializer::new(String::new());
+    told.append_pair("count", &lines.len().to_string());
+    let mut bytes = 0;
+    for line in &lines {
+        bytes += line.len();
+        if bytes <= TOLD_BYTES {
+            told.append_pair("warning", line);
+        }
+    }
+    told.finish()
 }
 
 /// The breaks that saved runs of just this period have found in these funds.
@@ -208,7 +228,7 @@ impl PackageOrder {
     }
 }
 
-fn title(subject: &Subject) -> String {
+pub fn title(subject: &Subject) -> String {
     match subject {
         Subject::Fund(name) => name.clone(),
         Subject::Wallet(wallet) => format!("{wallet:#x}"),
@@ -246,44 +266,6 @@ fn check_rules(bound: &Bound, certificates: usize) -> Result<usize> {
             "each certificate lists the rules of {rules} tokens, so make packages of up to {most} funds and wallets"
         ))),
         None => Ok(rules),
-    }
-}
-
-struct Including {
-    bound: Bound,
-    blank: Draft,
-    manifest: Manifest,
-    subjects: HashSet<Subject>,
-    books: SavedBooks,
-}
-
-impl Including {
-    /// Takes a certificate that this cluster made of the period, unless it names a fund that the package is not of.
-    ///
-    /// It also gives its name, if it is of other books than those that were saved.
-    fn admit(&self, nth: usize, text: &str, names: &mut FileNames) -> Result<(Packed, Option<String>)> {
-        let refusal = |why: String| ApiError::invalid(format!("included file {}: {why}", nth + 1));
-        let keys = Keys { chain: self.blank.chain.key, cluster: self.bound.view.access.cluster_keys.to_vec() };
-        let signed = evidence::verify(text.as_bytes(), &keys).map_err(|why| refusal(why.to_string()))?;
-        let end = self.blank.bound.as_ref().expect("a period has a bound");
-        if !self.manifest.admits((end, self.blank.log), &signed) {
-            let period = &self.manifest.period;
-            return Err(refusal(format!(
-                "it is not a certificate of the period {period}: make it again, with that period and no bounds of its own"
-            )));
-        }
-        let funds = signed.document().report.iter().flat_map(|report| &report.funds);
-        let subject = |fund: &evidence::Fund| {
-            fund.name.clone().map_or_else(|| Subject::Wallet(fund.wallets[0].wallet), Subject::Fund)
-        };
-        let subjects = Vec::from_iter(funds.map(subject));
-        if let Some(other) = subjects.iter().find(|&subject| !self.subjects.contains(subject)) {
-            return Err(refusal(format!("it is of {:?}, which is not in this package", title(other))));
-        }
-        let whose = if let [only] = &subjects[..] { title(only) } else { format!("{} funds", subjects.len()) };
-        let name = names.take(&format!("{INCLUDED} {} - {whose}", nth + 1));
-        let differs = signed.document().report.as_ref().is_some_and(|report| self.books.differ_from(report));
-        Ok((Packed::new(name.clone(), None, text.as_bytes(), &signed)?, differs.then_some(name)))
     }
 }
 

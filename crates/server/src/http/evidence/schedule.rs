@@ -1,16 +1,17 @@
 //! A package's breaks: its table of them, their part of its page, and their attachments.
 
+use super::included::SavedBooks;
 use super::packing::Packed;
 use crate::http::error::Result;
 use api::rows::{BREAK_COLUMNS, Rows, text};
 use corvid::B256;
 use evidence::package::{BREAKS_TABLE, attachment_name};
-use evidence::{Answer, BreakList, Report, ShownBreak};
+use evidence::{BreakList, ShownBreak};
 use jiff::Timestamp;
 use ledger::warning::counted;
 use query::{Csv, Stamp};
 use serde_json::json;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use workpapers::{Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
 
 /// A browser could not open a page with all of a large register's.
@@ -19,20 +20,13 @@ const SHOWN_BREAKS: usize = 2000;
 /// The most funds that a sentence names.
 const NAMED_FUNDS: usize = 20;
 
-/// The SHA-256 of the books in each fund's last run of each kind.
-#[derive(Default)]
-pub struct SavedBooks(BTreeMap<(Compared, String), B256>);
-
-impl SavedBooks {
-    /// Whether a certificate has compared other books than those, for any of its funds.
-    pub fn differ_from(&self, report: &Report) -> bool {
-        let (compared, books) = match &report.answer {
-            Answer::Reconciliation { books_sha256, .. } => (Compared::Balances, books_sha256),
-            Answer::Transactions(it) => (Compared::Transactions, &it.books_sha256),
-            Answer::Holdings { .. } | Answer::Statement { .. } => return false,
-        };
-        report.funds.iter().filter_map(|fund| self.0.get(&(compared, fund.name.clone()?))).any(|saved| saved != books)
-    }
+/// The warning of funds whose books nothing in the package has compared: no run, and no included certificate.
+pub fn never_compared(list: &BreakList, included: &BTreeSet<String>) -> Option<String> {
+    let [balances, transactions] = &list.left_out;
+    let lacks_all = |&fund: &&String| transactions.binary_search(fund).is_ok() && !included.contains(fund);
+    let funds = Vec::from_iter(balances.iter().filter(lacks_all).cloned());
+    (!funds.is_empty())
+        .then(|| format!("No reconciliation of this period has compared the books of {}.", named(&funds)))
 }
 
 #[derive(Default)]
@@ -47,12 +41,12 @@ pub struct Scheduled {
 
 impl Scheduled {
     pub fn new(
-        Schedule { runs, mut breaks, books, given_up, stale, set_aside }: Schedule,
+        Schedule { runs, mut breaks, last_runs, given_up, stale }: Schedule,
         funds: &BTreeSet<String>,
         stamp: Stamp,
     ) -> Result<Self> {
         let lacking =
-            |compared| funds.iter().filter(|&it| !books.contains_key(&(compared, it.clone()))).cloned().collect();
+            |compared| funds.iter().filter(|&it| !last_runs.contains_key(&(compared, it.clone()))).cloned().collect();
         let left_out = [Compared::Balances, Compared::Transactions].map(lacking);
         let of_losses = given_up.iter().map(|(first, last)| {
             format!(
@@ -60,7 +54,7 @@ impl Scheduled {
                  this period's breaks may be missing, or stand as they did earlier."
             )
         });
-        let of_sums = runs.iter().filter(|it| it.is_last && it.run.material_in_aggregate).map(|it| {
+        let of_sums = runs.iter().filter(|it| it.is_material).map(|it| {
             let RunRow { register, saved_at, .. } = &it.run;
             format!("In the run of {register} at {saved_at}, the small differences together reach the threshold. So the books do not agree.")
         });
@@ -71,20 +65,27 @@ impl Scheduled {
                 named(&Vec::from_iter(funds))
             )
         });
+        let of_disputes = runs.iter().filter(|it| it.is_disputed).map(|it| {
+            let RunRow { register, saved_at, .. } = &it.run;
+            format!(
+                "The earlier run of {register} at {saved_at} looked at blocks that were disputed afterwards. A break that only \
+                 it found may name a movement that the chain does not have."
+            )
+        });
         let of_policy = counted(
-            set_aside,
+            last_runs.values().map(|run| run.set_aside).sum(),
             "Differences that the last runs set aside as small or excluded",
             "They are not among the breaks",
         );
-        let warnings = of_losses.chain(of_restore).chain(of_sums).chain(of_policy).collect();
+        let warnings = of_losses.chain(of_restore).chain(of_disputes).chain(of_sums).chain(of_policy).collect();
         let list = BreakList { left_out, warnings, ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
         }
-        let mut csv = Csv::new(BREAK_COLUMNS.split(' ').chain(["files"]), Some(stamp));
+        let mut csv = Csv::new(BREAK_COLUMNS.split(' ').chain(["files", "reason"]), Some(stamp));
         for row in &breaks {
             let cells = Rows::pick(&json!(row), BREAK_COLUMNS).rows.concat();
-            csv.row(cells.iter().map(text).chain([file_names(row).join(", ")]));
+            csv.row(cells.iter().map(text).chain([file_names(row).join(", "), row.reason.unwrap_or_default().into()]));
         }
         let attachments = breaks
             .iter()
@@ -100,7 +101,7 @@ impl Scheduled {
             list,
             table: Some(Packed::other(BREAKS_TABLE.into(), &csv.take())?),
             attachments,
-            books: SavedBooks(books),
+            books: SavedBooks::new(last_runs, &breaks),
         })
     }
 }
@@ -156,7 +157,8 @@ fn shown(row: &Row) -> ShownBreak {
         fund: row.finding.fund.to_string(),
         about: about.map(|(label, cell)| format!("{label}{}", text(cell))).collect(),
         state: state_in_words(row.state),
-        note: api::inert(row.note.as_deref().unwrap_or_default()).into(),
+        reason: row.reason,
+        note: row.note.clone().unwrap_or_default(),
         events: row.events.iter().map(ToString::to_string).collect(),
         files: file_names(row),
         people: [person(&row.explained_by, row.explained_at), person(&row.approved_by, row.approved_at)],

@@ -1,6 +1,7 @@
 //! Keeps a reconciliation as a run of a register.
 
 use super::policy::Asked;
+use super::witness::Exact;
 use crate::http::books::BooksUpload;
 use crate::http::breaks::{Addition, register_name};
 use crate::http::error::{ApiError, Result};
@@ -8,16 +9,14 @@ use crate::http::question::Question;
 use crate::node::Node;
 use admission::Account;
 use corvid::{Asset, B256, Height, Millis};
-use holdings::Books;
 use ledger::{PeriodName, Pin};
 use query::Bound;
-use reconciliation::{Amount, Assessment, Class, Materiality, NamedWallets, transactions};
+use reconciliation::{Amount, Assessment, Materiality, NamedWallets, transactions};
 use serde::{Deserialize, Serialize};
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
-use workpapers::{Basis, Compared, Finding, MAX_RUN_BREAKS, Method, Reader, Request, RunRow, Terms};
+use workpapers::{Basis, Compared, Finding, MAX_RUN_BREAKS, Method, Reader, Request, RunRow, SavedRun, Terms};
 
 /// What a break takes while it is matched, written and read back.
 const BREAK_BYTES: usize = 1 << 10;
@@ -29,6 +28,12 @@ pub struct SaveParams {
     save: Option<String>,
 }
 
+impl SaveParams {
+    pub fn is_given(&self) -> bool {
+        self.save.is_some()
+    }
+}
+
 /// A run that is to be saved.
 pub struct Saving {
     register: PeriodName,
@@ -36,14 +41,6 @@ pub struct Saving {
     addition: Addition,
     books_sha256: B256,
     reading: BTreeSet<String>,
-}
-
-#[derive(Serialize)]
-pub struct Saved {
-    #[serde(flatten)]
-    run: RunRow,
-    #[serde(flatten)]
-    counts: workpapers::Saved,
 }
 
 /// A repeat of a saved request must get the breaks that were saved. So this bounds `asked` as its first attempt was.
@@ -58,7 +55,7 @@ pub async fn saving(
     let (caller, question) = (&upload.caller, &mut asked.question);
     let request = addition.request(caller, &files)?;
     if let Some(entry) = node.workpapers.made(&caller.view, &request).await?.filter(|_| question.period.is_none())
-        && let Some((first, _)) =
+        && let Some(SavedRun { run: first, .. }) =
             node.workpapers.read(&caller.view, &caller.user, |it| Ok(it.through(entry)?.saved(register))).await?
     {
         let RunRow { basis, until_block, is_final, .. } = first;
@@ -78,7 +75,6 @@ pub async fn saving(
 /// What a reconciliation has compared.
 pub struct Scope<'a> {
     pub bound: &'a Bound,
-    pub balances: Option<&'a Books>,
     pub matched: Option<Matching<'a>>,
     pub funds: BTreeSet<String>,
     pub materiality: Option<&'a Materiality>,
@@ -94,27 +90,21 @@ pub struct Matching<'a> {
     pub zone: &'a str,
 }
 
-impl<'a> Matching<'a> {
-    /// Each fund's assets that have a row with no hash. Such a row may be any earlier one, or the total of several.
-    fn without_hash(self) -> BTreeSet<(&'a str, Asset)> {
-        let rows = self.question.entries.iter().flat_map(|(fund, rows)| rows.iter().map(move |row| (fund, row)));
-        rows.filter(|(_, row)| row.tx_hash.is_none()).map(|(fund, row)| (fund.as_str(), row.asset)).collect()
-    }
-}
-
 impl Saving {
-    /// `rows` may include differences that were set aside.
-    pub async fn save(self, node: &Node, memory: &Account, scope: Scope<'_>, rows: &[impl Found]) -> Result<Saved> {
-        let (
-            Self { register, request, addition, books_sha256, reading },
-            Scope { bound, balances, matched, funds, materiality, named_wallets },
-        ) = (self, scope);
+    /// `rows` are all the differences, by fund, with those that were set aside.
+    pub async fn save(
+        self,
+        (node, memory): (&Node, &Account),
+        Scope { bound, matched, funds, materiality, named_wallets }: Scope<'_>,
+        rows: &[&dyn Found],
+        witness: &Exact<'_>,
+    ) -> Result<SavedRun> {
+        let Self { register, request, addition, books_sha256, reading } = self;
         if !bound.stamp().certified {
             return Err(ApiError::invalid("only a run of certified blocks can be saved"));
         }
         let is_material_in_aggregate = materiality.and_then(Materiality::material_in_aggregate).is_some();
-        let is_break =
-            |it: &Assessment| it.is_break() || (is_material_in_aggregate && it.class.is_some_and(Class::is_small));
+        let is_break = |it: &Assessment| it.is_saved(is_material_in_aggregate);
         // One too many is enough to be refused.
         let breaks = || rows.iter().filter(|row| is_break(row.assessment())).take(MAX_RUN_BREAKS + 1);
         let _held = memory.try_hold(memory.capped(breaks().count() * BREAK_BYTES) / 2)?;
@@ -138,7 +128,15 @@ impl Saving {
             netting: edges.and_then(|it| it.netting),
             reading,
         };
-        let (set_aside, breaks_set_aside) = Default::default();
+        let (mut set_aside, mut small_values) = (BTreeMap::new(), BTreeMap::new());
+        block_in_place(|| {
+            for own in rows.chunk_by(|a, b| a.fund() == b.fund()) {
+                let (fund, all) = (|| own[0].fund().to_owned(), || own.iter().map(|row| row.assessment()));
+                let count = all().filter(|it| !is_break(it)).count() as u64;
+                set_aside.extend((count > 0).then(|| (fund(), count)));
+                small_values.extend(is_material_in_aggregate.then(|| (fund(), Materiality::small_value_of(all()))));
+            }
+        });
         let terms = Terms {
             register,
             basis,
@@ -151,28 +149,17 @@ impl Saving {
             method,
             by_wallet: named_wallets.iter().filter(|it| !it.summed).flat_map(|it| it.funds.clone()).collect(),
             set_aside,
-            breaks_set_aside,
             is_material_in_aggregate,
+            small_values,
+            resolved_disputes: 0,
         };
         let words = format!(
             "save a run of block {} in the register {register}: books with SHA-256 {books_sha256:x}",
             bound.block
         );
         addition.entry.note_beside(node, &request.author.name, words).await?;
-        let decide = |reader: Reader, _: &_| {
-            let set_aside = rows.iter().filter(|row| !is_break(row.assessment())).map(|row| row.finding(matched));
-            let hashless = LazyCell::new(|| matched.map(Matching::without_hash).unwrap_or_default());
-            let lacks_wallet = |it: &Finding| match balances {
-                Some(books) => books.funds[&*it.fund].has_without_wallet(it.asset()),
-                None => named_wallets.is_none_or(|named| !named.has(&it.fund)),
-            };
-            let is_vague = |it: &Finding| {
-                (it.wallet.is_some() && lacks_wallet(it))
-                    || (it.hash_is_booked && hashless.contains(&(&*it.fund, it.asset())))
-            };
-            reader.save(terms, findings, set_aside, is_vague)
-        };
-        let reply = |reader: Reader| Ok(reader.saved(register).map(|(run, counts)| Saved { run, counts }));
+        let decide = |reader: Reader, _: &_| reader.save(terms, findings, witness);
+        let reply = |reader: Reader| Ok(reader.saved(register));
         match node.workpapers.add(&request, BTreeMap::new(), decide, reply).await? {
             Some(saved) if (saved.run.basis, saved.run.until_block) == (basis, until_block) => Ok(saved),
             Some(_) => Err(ApiError::unavailable("another attempt has just saved this run: repeat it to get that one")),
@@ -183,6 +170,7 @@ impl Saving {
 
 /// A row of a reconciliation.
 pub trait Found: Sync {
+    fn fund(&self) -> &str;
     fn assessment(&self) -> &Assessment;
     fn finding(&self, matched: Option<Matching>) -> Finding;
 }
@@ -192,6 +180,10 @@ fn name_of(kind: impl Serialize) -> Box<str> {
 }
 
 impl Found for holdings::Break {
+    fn fund(&self) -> &str {
+        &self.fund
+    }
+
     fn assessment(&self) -> &Assessment {
         &self.assessment
     }
@@ -215,7 +207,47 @@ impl Found for holdings::Break {
     }
 }
 
+/// The rounding of all of one asset's rows, which no break of theirs has.
+pub struct RoundedOff<'a>(&'a transactions::Bridge, Assessment);
+
+impl<'a> RoundedOff<'a> {
+    pub fn of(bridge: &'a transactions::Bridge) -> Option<Self> {
+        bridge.rounded_off().map(|assessment| Self(bridge, assessment))
+    }
+}
+
+impl Found for RoundedOff<'_> {
+    fn fund(&self) -> &str {
+        &self.0.fund
+    }
+
+    fn assessment(&self) -> &Assessment {
+        &self.1
+    }
+
+    fn finding(&self, _: Option<Matching>) -> Finding {
+        let Self(bridge, assessment) = self;
+        Finding {
+            fund: bridge.fund.as_str().into(),
+            token: bridge.token,
+            token_id: bridge.token_id.map(Box::new),
+            wallet: bridge.wallet,
+            kind: "rounding".into(),
+            books: bridge.rounding.clone(),
+            difference: bridge.rounding.clone(),
+            symbol: bridge.symbol.as_deref().map(Box::from),
+            decimals: bridge.decimals,
+            value: assessment.value.clone(),
+            ..Finding::default()
+        }
+    }
+}
+
 impl Found for transactions::Break {
+    fn fund(&self) -> &str {
+        &self.fund
+    }
+
     fn assessment(&self) -> &Assessment {
         &self.assessment
     }
@@ -246,7 +278,6 @@ impl Found for transactions::Break {
             date: self.date.as_deref().map(Box::from),
             booked_ms: own_lines.filter_map(row).map(|it| it.when.first).min(),
             tx_hash: self.tx_hash.map(Box::new),
-            hash_is_booked: self.lines.iter().filter_map(row).any(|it| it.tx_hash.is_some()),
             block: self.place.as_ref().map(|place| place.block),
             event_index: self.place.as_ref().and_then(|place| place.event_index),
             candidates: candidates.map(|it| it.tx_hashes.clone()).unwrap_or_default(),

@@ -87,7 +87,9 @@ impl Matched {
 
         let named_wallets =
             block_in_place(|| holdings::use_wallets(&mut entries, (&as_of(&bound), &terms), policy.sum_wallets))?;
-        let question = Arc::new(TransactionsQuestion { entries, terms, valuation, horizon, named_wallets });
+        let seeks_pairs = asked.save.is_given();
+        let question =
+            Arc::new(TransactionsQuestion { entries, terms, valuation, horizon, named_wallets, seeks_pairs });
         let answer = node.holdings.reconcile_transactions(&as_of(&bound), &question, memory).await?;
         let materiality = block_in_place(|| {
             doubts

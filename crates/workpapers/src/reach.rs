@@ -1,0 +1,102 @@
+//! Tells whoever saves a run or signs a break off if that will not be in a package.
+
+use crate::registers::{Seen, key};
+use crate::standing::Run;
+use crate::{BreakId, Closed, Reader, Result, Row};
+use corvid::{CHECKPOINT_INTERVAL, Height};
+use ledger::PeriodName;
+use std::collections::BTreeSet;
+
+/// The blocks that the chain's key has signed in two ways.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Disputes<'a> {
+    /// The first of them, until an operator resolves that.
+    pub from: Option<Height>,
+    /// The checkpoint of each resolved dispute, oldest first.
+    pub resolved: &'a [Height],
+}
+
+impl Disputes<'_> {
+    /// Whether the run has looked at a block that was disputed afterwards. A resolution may have replaced that.
+    pub fn touch(&self, Run { terms, .. }: &Run) -> bool {
+        let since = self.resolved.iter().skip(terms.resolved_disputes);
+        let mut firsts = since.map(|checkpoint| (checkpoint + 1).saturating_sub(CHECKPOINT_INTERVAL)).chain(self.from);
+        firsts.any(|first| first <= terms.until_block.unwrap_or(terms.basis.block))
+    }
+}
+
+pub(crate) const DISPUTED: &str = "has looked at blocks that were disputed afterwards. Save the books again, with --until below \
+    those blocks or once the dispute is resolved";
+
+impl Reader<'_> {
+    /// The register from which packages take the fund's breaks, in place of those of this run.
+    pub(crate) fn superseded_by(&self, Seen { series, run, .. }: &Seen) -> Option<PeriodName> {
+        let basis = Some(&run.terms.basis).filter(|basis| self.is_closed(basis))?;
+        let last = self.registers.last_run(&series.fund, basis, self.through)?.terms.register;
+        (key(last) != key(series.register)).then_some(last)
+    }
+
+    /// Fails if a lost entry may be a later run of the period, in any register.
+    pub(crate) fn check_period(&self, period: &Closed, fund: &str) -> Result<()> {
+        self.registers.holes.check_block(period.basis.block, &[fund]).map(drop)
+    }
+
+    /// For whoever reads a break or signs it off.
+    pub fn warnings_of_break(&self, id: BreakId, period: Option<PeriodName>) -> Result<Vec<String>> {
+        let (seen, mut lines) = (self.find(id, period)?, Vec::new());
+        for closed @ Closed { name, .. } in self.periods {
+            let Some(in_period) = self.visible(id, Some(closed)) else { continue };
+            if self.check_period(closed, &seen.series.fund).is_err() {
+                lines.push(format!(
+                    "How {id} stands in the package of {name} is unknown, since entries cannot be read."
+                ));
+            } else if let Some(other) = self.superseded_by(&in_period) {
+                lines.push(format!(
+                    "In the package of {name}, {id} is superseded, since its fund's last run is in the register {other}. No \
+                     sign-off counts there until the books are saved in this register again."
+                ));
+            }
+        }
+        if !self.periods.is_empty() && !self.is_closed(&seen.run.terms.basis) && seen.standing.gone.is_none() {
+            lines
+                .push(format!("This run of {id} is of no closed period, so what is said of it here is in no package."));
+        }
+        lines.extend(self.disputes.touch(seen.run).then(|| format!("The run of {id} {DISPUTED}.")));
+        Ok(lines)
+    }
+
+    /// For whoever has just saved it.
+    pub(crate) fn warnings_of_run(&self, Run { origin, terms, .. }: &Run) -> Vec<String> {
+        if !self.is_closed(&terms.basis) {
+            let missed = |Closed { name, .. }: &Closed| {
+                format!(
+                    "The run ends with the period {name}, but is not in its package, since it has other versions or edges. \
+                     To save it for that, name the period (--period)."
+                )
+            };
+            return self.periods.iter().filter(|it| it.basis.block == terms.basis.block).map(missed).collect();
+        }
+        let before =
+            terms.funds.iter().filter_map(|fund| self.registers.last_run(fund, &terms.basis, origin.entry - 1));
+        let others = before.map(|run| run.terms.register).filter(|&other| key(other) != key(terms.register));
+        let replaced = |other| {
+            format!(
+                "In the package, this run takes the place of one in the register {other}. That one's breaks are now \
+                 superseded, and their explanations and approvals no longer count."
+            )
+        };
+        BTreeSet::from_iter(others.map(|other| other.to_string())).into_iter().map(replaced).collect()
+    }
+}
+
+/// For whoever lists them.
+pub(crate) fn warnings_of_rows(rows: &[Row]) -> Vec<String> {
+    let superseded = rows.iter().filter_map(|row| Some((row.period?.to_string(), row.superseded_by?.to_string())));
+    let lines = BTreeSet::from_iter(superseded).into_iter().map(|(period, other)| {
+        format!(
+            "In the package of {period}, some of these breaks are superseded by a later run in the register {other}."
+        )
+    });
+    let disputed = rows.iter().any(|row| row.disputed).then(|| format!("The run of some of these breaks {DISPUTED}."));
+    lines.chain(disputed).collect()
+}

@@ -1,0 +1,88 @@
+//! What a period's package takes from the registers.
+
+use crate::reach::DISPUTED;
+use crate::standing::Run;
+use crate::{Compared, Reader, Result, Row, RunRow, require};
+use corvid::B256;
+use jiff::Timestamp;
+use ledger::PeriodName;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A run, as far as it is about some chosen funds.
+#[derive(Debug)]
+pub struct ScheduledRun {
+    pub run: RunRow,
+    pub funds: Vec<String>,
+    /// How many of them it has compared wallet by wallet.
+    pub by_wallet: usize,
+    /// How many of their differences it has set aside.
+    pub set_aside: u64,
+    /// Whether the small differences of those whose last run it is reach the threshold together.
+    pub is_material: bool,
+    /// Whether it has looked at blocks that were disputed afterwards. It is then no fund's last.
+    pub is_disputed: bool,
+}
+
+/// A fund's last run of one kind.
+#[derive(Debug)]
+pub struct LastRun {
+    pub books_sha256: B256,
+    /// How many of the fund's differences it has set aside.
+    pub set_aside: u64,
+}
+
+/// The runs that have compared just one period, and their breaks.
+#[derive(Debug, Default)]
+pub struct Schedule {
+    /// Oldest first.
+    pub runs: Vec<ScheduledRun>,
+    pub breaks: Vec<Row>,
+    pub last_runs: BTreeMap<(Compared, String), LastRun>,
+    /// The first and the last entry of each lost file that may have been about it, and was given up.
+    pub given_up: Vec<(u64, u64)>,
+    /// When the registers went back to an earlier state, and the funds with a last run from before that, if any has one.
+    pub stale: Option<(Timestamp, BTreeSet<String>)>,
+}
+
+impl Reader<'_> {
+    /// What a package of these funds has, from all registers. The user may see them all, but its readers may see no other.
+    pub fn schedule(&self, period: PeriodName, funds: &BTreeSet<String>) -> Result<Schedule> {
+        let (period, mut schedule) = (self.period(period)?, Schedule::default());
+        let names = Vec::from_iter(funds.iter().map(String::as_str));
+        schedule.given_up = self.registers.holes.check_block(period.basis.block, &names)?;
+        let all = self.registers.by_name.values().flat_map(|register| self.runs(register));
+        let mut runs =
+            Vec::from_iter(all.filter(|run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds)));
+        runs.sort_by_key(|run| run.origin.entry);
+        for run @ Run { origin, terms, .. } in runs {
+            let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
+            let last = |fund: &String| self.registers.last_run(fund, &terms.basis, self.through);
+            let ended =
+                Vec::from_iter(own.iter().filter(|it| last(it).is_some_and(|it| it.origin.entry == origin.entry)));
+            let (is_disputed, register) = (self.disputes.touch(run), terms.register);
+            if let Some(fund) = ended.first() {
+                require!(!is_disputed, Conflict, "the last run of {fund:?}, in the register {register}, {DISPUTED}");
+            }
+            let set_aside_of = |fund: &String| terms.set_aside.get(fund).copied().unwrap_or(0);
+            for &fund in &ended {
+                let last = LastRun { books_sha256: terms.books_sha256, set_aside: set_aside_of(fund) };
+                schedule.last_runs.insert((terms.basis.compared, fund.clone()), last);
+                if let Some(back) = self.went_back.filter(|it| origin.entry <= it.entries) {
+                    schedule.stale.get_or_insert((back.time, BTreeSet::new())).1.insert(fund.clone());
+                }
+            }
+            schedule.runs.push(ScheduledRun {
+                run: self.run_row_for(run, Some(funds)),
+                by_wallet: own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count(),
+                set_aside: own.iter().map(set_aside_of).sum(),
+                is_material: !ended.is_empty() && terms.is_material_for(|fund| ended.binary_search(&fund).is_ok()),
+                is_disputed,
+                funds: own,
+            });
+        }
+        if !schedule.runs.is_empty() {
+            schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));
+        }
+        Ok(schedule)
+    }
+}
