@@ -41,7 +41,7 @@ impl Reader<'_> {
         self.registers.holes.check_block(period.basis.block, &[fund]).map(drop)
     }
 
-    /// For whoever reads a break or signs it off.
+    /// For whoever reads a break.
     pub fn warnings_of_break(&self, id: BreakId, period: Option<PeriodName>) -> Result<Vec<String>> {
         let (seen, mut lines) = (self.find(id, period)?, Vec::new());
         for closed @ Closed { name, .. } in self.periods {
@@ -57,12 +57,15 @@ impl Reader<'_> {
                 ));
             }
         }
-        if !self.periods.is_empty() && !self.is_closed(&seen.run.terms.basis) && seen.standing.gone.is_none() {
-            lines
-                .push(format!("This run of {id} is of no closed period, so what is said of it here is in no package."));
-        }
         lines.extend(self.disputes.touch(seen.run).then(|| format!("The run of {id} {DISPUTED}.")));
         Ok(lines)
+    }
+
+    /// More of those, for whoever has just explained or approved it.
+    pub fn warning_of_sign_off(&self, row: &Row) -> Option<String> {
+        let words =
+            || format!("This run of {} is of no closed period, so what is said of it here is in no package.", row.id);
+        (row.period.is_none() && !self.periods.is_empty()).then(words)
     }
 
     /// For whoever has just saved it.

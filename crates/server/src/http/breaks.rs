@@ -191,6 +191,12 @@ impl Shown {
         let warnings = reader.warnings_of_break(id, period)?;
         Ok(Self { row: reader.row(id, period)?, periods: reader.in_periods(id), warnings, history: Vec::new() })
     }
+
+    fn signed_off(reader: Reader, Named { id, period, .. }: Named) -> workpapers::Result<Self> {
+        let mut shown = Self::new(reader, id, period)?;
+        shown.warnings.extend(reader.warning_of_sign_off(&shown.row));
+        Ok(shown)
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -316,7 +322,7 @@ async fn explain(
     addition.entry.note(&node, &request.author.name, words).await?;
     let contents = files.iter().map(|it| it.sha256).zip(contents).collect();
     let decide = |reader: Reader, _: &_| reader.explain(named, Explanation { note, events, files });
-    Ok(Json(node.workpapers.add(&request, contents, decide, |it| Shown::new(it, named.id, named.period)).await?))
+    Ok(Json(node.workpapers.add(&request, contents, decide, |it| Shown::signed_off(it, named)).await?))
 }
 
 /// Approves another person's explanation. It needs the header `Change-Id`.
@@ -335,7 +341,7 @@ async fn approve(
     drop(caller);
     addition.entry.note(&node, &request.author.name, format!("approve {what}")).await?;
     let decide = |reader: Reader, _: &_| reader.approve(named);
-    Ok(Json(node.workpapers.add(&request, BTreeMap::new(), decide, |it| Shown::new(it, named.id, named.period)).await?))
+    Ok(Json(node.workpapers.add(&request, BTreeMap::new(), decide, |it| Shown::signed_off(it, named)).await?))
 }
 
 /// Accepts the loss of the files of entries that no store and no archive has. It needs the header `Change-Id`.

@@ -39,6 +39,7 @@ struct Books {
     rows: Vec<Row>,
     names_wallets: bool,
     is_summed: bool,
+    /// Whether the run looks for movements after its end. If not, it cannot pair those.
     looks_late: bool,
 }
 
@@ -155,12 +156,18 @@ async fn whatever_the_books_the_options_and_the_order_of_runs_only_what_agrees_e
         let all = Vec::from_iter((0..FUNDS).map(|_| Books::random(random, (end, is_summed, looks_late))));
         site.write("books.csv", &file(&all, &receipts, is_of_balances))?;
         let policies = ["", "", " --prices prices.csv --threshold 5000", " --exclude excluded.csv"];
+        let until = format!(" --until {end}");
         let options = [
             if is_of_balances { "books.csv" } else { "--transactions books.csv" },
             if end == ENDS[0] { " --period FY" } else { " --at 1100" },
             if is_summed { " --sum-wallets" } else { "" },
-            &if looks_late { String::new() } else { format!(" --until {end}") },
-            if is_of_balances { "" } else { ["", " --window 0", " --window 366"][random.random_range(0..3)] },
+            match (is_of_balances, looks_late, random.random()) {
+                (true, ..) => "",
+                (_, true, true) => "",
+                (_, true, false) => " --window 366",
+                (_, false, true) => " --window 0",
+                (_, false, false) => &until,
+            },
             policies[random.random_range(0..policies.len())],
         ];
         let line = format!("reconcile {} --unit base --save r", options.concat());

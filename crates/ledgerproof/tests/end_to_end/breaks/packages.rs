@@ -101,7 +101,8 @@ async fn a_package_warns_of_its_own_funds_only_and_of_each_that_nothing_has_comp
     let (policy, small) =
         ("--period FY --prices prices.csv --threshold 0.1 --save r", [("Oak", CASH, 1006), ("Oak", GOLD, 56)]);
     ann.save(policy, &small).await?;
-    assert!(certify(&ann, "--period FY").await?[0].contains(&lacks("Elm")));
+    world.turn.site.write("both.txt", "Oak\nElm")?;
+    assert!(certify(&ann, "--funds both.txt --period FY").await?[0].contains(&lacks("Elm")));
     for (elms, is_warned) in [(300, false), (301, true)] {
         ann.save(policy, &[("Elm", CASH, elms), small[0], small[1]]).await?;
         let [said, files] = certify(&ann, "Elm --period FY").await?;
@@ -115,7 +116,7 @@ async fn a_package_warns_of_its_own_funds_only_and_of_each_that_nothing_has_comp
 #[tokio::test(flavor = "multi_thread")]
 async fn a_certificate_that_read_the_saved_file_in_another_way_is_warned_of() -> Result<()> {
     let (world, [ann, ..]) = firm().await?;
-    world.turn.site.write("both.csv", &format!("fund,token,amount,balance\nElm,{},900,300", address(CASH)))?;
+    world.turn.site.write("both.csv", &format!("fund,token,amount,balance\nElm,{},9,\"300\"", address(CASH)))?;
     let read = |ignored| format!("both.csv --unit base --period Q1 --ignore-columns {ignored}");
     ann.run(1, &format!("reconcile {} --save r", read("balance"))).await?;
     for (ignored, is_other) in [("balance", false), ("amount", true)] {
