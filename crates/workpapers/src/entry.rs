@@ -212,6 +212,9 @@ pub struct Finding {
     pub booked_ms: Option<Millis>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx_hash: Option<Box<B256>>,
+    /// Whether that hash is in the books, and not only the movement's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hash_is_booked: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block: Option<Height>,
     #[serde(skip_serializing_if = "Option::is_none")]

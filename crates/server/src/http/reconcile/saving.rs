@@ -278,6 +278,7 @@ impl Found for transactions::Break {
             date: self.date.as_deref().map(Box::from),
             booked_ms: own_lines.filter_map(row).map(|it| it.when.first).min(),
             tx_hash: self.tx_hash.map(Box::new),
+            hash_is_booked: self.lines.iter().filter_map(row).any(|it| it.tx_hash.is_some()),
             block: self.place.as_ref().map(|place| place.block),
             event_index: self.place.as_ref().and_then(|place| place.event_index),
             candidates: candidates.map(|it| it.tx_hashes.clone()).unwrap_or_default(),
