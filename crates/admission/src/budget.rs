@@ -129,7 +129,7 @@ impl Account {
     /// The same account, for one request. What is taken through it is given back, at the latest, with its last clone.
     pub fn for_request(&self) -> Self {
         self.shared.requests.fetch_add(1, Relaxed);
-        let user = Self { request: None, ..self.clone() };
+        let user = self.for_no_request();
         Self {
             request: Some(Arc::new(Request {
                 user: user.clone(),
@@ -140,6 +140,14 @@ impl Account {
             })),
             ..user
         }
+    }
+
+    pub(crate) fn for_no_request(&self) -> Self {
+        Self { request: None, ..self.clone() }
+    }
+
+    pub(crate) fn user(&self) -> Arc<str> {
+        self.user.clone()
     }
 
     /// Refuses new work while the process is short of memory, whoever is charged for that.

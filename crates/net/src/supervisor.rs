@@ -35,6 +35,11 @@ pub async fn restarting<F: Future>(name: &'static str, start: impl FnMut() -> F)
     PROCESS.restarting(name, start).await;
 }
 
+/// Spawns [`restarting`] as a task of the node's own, which lasts as long as the current runtime.
+pub fn spawn_restarting<F: Future + Send + 'static>(name: &'static str, start: impl FnMut() -> F + Send + 'static) {
+    tokio::spawn(restarting(name, start));
+}
+
 /// Keeps `report` told which tasks were restarted lately, until a vital one stops. The process must then end.
 pub async fn watch(report: impl Fn(Option<String>)) -> Stopped {
     PROCESS.watch(report).await
