@@ -53,7 +53,11 @@ impl Amount {
         if count == 1 {
             self
         } else {
-            Self(self.0.checked_mul(Self::from_small(count.into()).0).expect("it is one transfer's"))
+            Self(
+                self.0
+                    .checked_mul(Self::from_small(count.into()).0)
+                    .expect("320 bits hold any sum of a chain's amounts"),
+            )
         }
     }
 

@@ -5,6 +5,8 @@
 //! The runs also list the `emitters`: what each contract's events have shown of it. The `audit` compares all that
 //! with the events.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod amount;
 mod audit;
 pub mod emitters;
@@ -18,7 +20,7 @@ pub use amount::{Amount, NotAnAmount};
 pub use audit::{AuditError, Auditor, Depth};
 pub use ledger::accounts::{Family, Fingerprint};
 pub use leg::{Leg, Role, Total, each_leg};
-pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, patience};
+pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, patience, quota};
 pub use runs::Config as UpkeepConfig;
 pub use token_range::TokenRange;
 pub use upkeep::{Upkeep, backlog, is_merged, roomy_upkeep_config, unindexed_events, upkeep_config};

@@ -3,6 +3,7 @@
 
 use crate::format::{self, Collector, Files, Malformed};
 use crate::{Family, Fingerprint, ReadError};
+use admission::JobMemory;
 use corvid::{Address, B256, Height, Span};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -14,7 +15,6 @@ use segment::{Decoder, Reader};
 use std::sync::Arc;
 use std::time::Duration;
 use store::Store;
-use tokio::sync::Semaphore;
 
 /// For each worker core, the memory of the legs that make one run. A second run fills while that is written.
 const RUN_BYTES_PER_CORE: u64 = 128 << 20;
@@ -39,8 +39,8 @@ const MANY_INPUTS: usize = 64;
 /// The most that one account may have in a merge. Its shard is written in one node's memory, where it takes twice that.
 const MOST_ACCOUNT_BYTES: u64 = 1 << 30;
 
-/// For each worker core, the inputs of all shards that are being merged. A larger one leaves a quarter of this to the others.
-const MERGE_MIB_PER_CORE: u32 = 256;
+/// To write a shard takes so many times the bytes of its inputs.
+const MERGE_GROWTH: usize = 3;
 
 /// For the directories of a merge's inputs, each of which serves several of its shards.
 const CACHE_BYTES: u64 = 64 << 20;
@@ -87,8 +87,7 @@ pub struct Upkeep {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     files: Files,
-    /// The MiB that merges may still take, and the most that one shard counts as.
-    merge_room: (Arc<Semaphore>, u32),
+    memory: JobMemory,
 }
 
 pub struct Batch {
@@ -99,20 +98,28 @@ pub struct Batch {
 
 impl Upkeep {
     /// Starts on the current runtime. Only a node with the worker role runs one.
-    pub fn start(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
-        let upkeep = Self::new(config, ledger, store);
+    pub fn start_within(
+        memory: JobMemory,
+        config: runs::Config,
+        ledger: Arc<dyn Ledger>,
+        store: Arc<dyn Store>,
+    ) -> Arc<Self> {
+        let upkeep = Self::new(memory, config, ledger, store);
         let running = upkeep.clone();
-        tokio::spawn(net::supervisor::restarting("accounts", move || running.clone().run()));
+        net::supervisor::spawn_restarting("accounts", move || running.clone().run());
         upkeep
     }
 
+    /// The same on a worker that has no other jobs.
+    pub fn start(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
+        Self::start_within(JobMemory::of_workers(config.threads), config, ledger, store)
+    }
+
     /// It does nothing until it is [run](Self::run).
-    pub fn new(config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
-        let room = MERGE_MIB_PER_CORE * config.threads.max(1) as u32;
-        let merge_room = (Arc::new(Semaphore::new(room as usize)), room / 4 * 3);
+    pub fn new(memory: JobMemory, config: runs::Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> Arc<Self> {
         let (runs, files) =
             (runs::Upkeep::new(config, ledger.clone(), store.clone()), Files::new(store.clone(), CACHE_BYTES));
-        Arc::new(Self { runs, ledger, store, files, merge_room })
+        Arc::new(Self { runs, ledger, store, files, memory })
     }
 
     /// It spawns nothing, and never ends.
@@ -304,8 +311,8 @@ impl runs::Index for Upkeep {
         // So that the shards of one merge do not all turn to the same store at once.
         files.rotate_left((jobs::scatter(nth) % merge.inputs.len() as u64) as usize);
         let ranges = read_all(files.iter().map(|file| self.files.pages_of(file, shape, nth).boxed()).collect()).await?;
-        let (mib, (room, most)) = (ranges.iter().map(|it| it.end - it.start).sum::<u64>() >> 20, &self.merge_room);
-        let room = room.clone().acquire_many_owned(mib.min((*most).into()) as u32).await.expect("it is never closed");
+        let bytes = MERGE_GROWTH * ranges.iter().map(|it| it.end - it.start).sum::<u64>() as usize;
+        let room = self.memory.reserve("merges", bytes).await;
         let parts = read_all(files.iter().map(|file| self.files.part(file, shape, nth).boxed()).collect()).await?;
         let (dictionary, contracts) = (view.contracts.clone(), view.contracts.version());
         let built = self.runs.compute(move || format::merge(parts, shape, nth, &dictionary)).await?;

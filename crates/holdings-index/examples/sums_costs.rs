@@ -66,7 +66,11 @@ async fn legs_of(world: &World, wallets: &[Address]) -> u64 {
             tokens: TokenRange::ALL,
             only: None,
         };
-        let found = world.nodes[0].accounts.read_in_background(&view, family, wallets, want, u64::MAX).await.unwrap();
+        let found = world.nodes[0]
+            .accounts
+            .read_in_background(&view, family, wallets, want, accounts::quota::UNLIMITED)
+            .await
+            .unwrap();
         found.slices.iter().for_each(|(_, slice)| slice.visit(&found.want, &found.contracts, &mut count).unwrap());
     }
     count.0

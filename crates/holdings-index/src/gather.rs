@@ -81,6 +81,12 @@ impl Order {
         Extent { family, span, detail: self.detail, tokens: self.shard }
     }
 
+    /// The focus for any part of its span. If nothing takes effect after the whole, no part need tell the later blocks apart.
+    fn focus_of_parts(&self) -> Focus {
+        let is_whole = self.detail != Detail::Legs && self.focus.until < self.span.end;
+        Focus { period_start: self.focus.period_start.or(is_whole.then_some(self.span.end)), ..self.focus.clone() }
+    }
+
     /// Their counts stand under the zero address.
     fn has_undecoded(&self) -> bool {
         let has_zero = self.focus.only.as_ref().is_none_or(|only| only.first() == Some(&Address::ZERO));
@@ -165,13 +171,15 @@ impl Gatherer {
 
     pub async fn of_family(&self, order: &Order, family: Family) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let Order { view, definitions, span, .. } = order;
+        let focus = &order.focus_of_parts();
         if span.is_empty() {
             return Ok(vec![Vec::new(); definitions.len()]);
         }
-        let stored = match definitions.iter().any(|it| it.name.since().is_some()) && !self.is_ahead(order, family) {
-            true => self.sums.read(view, definitions, order.extent(family, *span), &order.focus).boxed().await?,
-            false => definitions.iter().map(|_| Stored { excerpts: Vec::new(), lacking: vec![*span] }).collect(),
-        };
+        let stored =
+            match definitions.iter().any(|it| it.name.since().is_some()) && !self.is_ahead(order, family, focus) {
+                true => self.sums.read(view, definitions, order.extent(family, *span), focus).boxed().await?,
+                false => definitions.iter().map(|_| Stored { excerpts: Vec::new(), lacking: vec![*span] }).collect(),
+            };
         // Definitions that lack the same blocks are read together, unless each has its work shared.
         let apart = |nth: usize| (order.detail != Detail::Legs && self.is_shared(&definitions[nth])).then_some(nth);
         let lacking = stored.iter().enumerate().flat_map(|(nth, it)| it.lacking.iter().map(move |span| (nth, *span)));
@@ -183,10 +191,10 @@ impl Gatherer {
             async move {
                 let excerpts = match alone {
                     Some(_) => {
-                        let (until, patience) = (order.focus.until, self.waits.begin(family, extent.span));
-                        self.shared.excerpts(view, &some[0], (extent, until), patience).await.map(|it| vec![it])
+                        let patience = self.waits.begin(family, extent.span);
+                        self.shared.excerpts(view, &some[0], (extent, focus), patience).await.map(|it| vec![it])
                     }
-                    None => self.direct(order, &some, extent).excerpts().await,
+                    None => Direct { focus, ..self.direct(order, &some, extent) }.excerpts().await,
                 };
                 excerpts.map_err(|error| naming(&some, error))
             }
@@ -233,9 +241,9 @@ impl Gatherer {
 
     /// Whether shared work has blocks that the stored sums lack. While those are built their gaps keep changing, and each new gap
     /// would be summed anew.
-    fn is_ahead(&self, order: &Order, family: Family) -> bool {
+    fn is_ahead(&self, order: &Order, family: Family, focus: &Focus) -> bool {
         let [only] = &order.definitions[..] else { return false };
-        let begun = || self.shared.begun(&order.view, only, order.extent(family, order.span), order.focus.until);
+        let begun = || self.shared.begun(&order.view, only, order.extent(family, order.span), focus);
         order.detail != Detail::Legs
             && self.is_shared(only)
             && begun().is_some_and(|span| !sums::lacking(&order.view, only.key, family, span).is_empty())

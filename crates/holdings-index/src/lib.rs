@@ -3,6 +3,8 @@
 //! A *definition* is a set of wallets, each owned for some blocks. `direct` turns its wallets' legs into *postings*
 //! (`posting`, `section`). For a large fund that is done once, and stored as its `sums`. `gather` puts the two together.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 pub mod cache;
 pub mod cpu;
 pub mod definition;

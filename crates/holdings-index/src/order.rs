@@ -50,6 +50,9 @@ pub struct Extent {
 pub struct Focus {
     /// None that takes effect later. It is not below the span's last block.
     pub until: Height,
+    /// If set, what wallets bring may be summed over the blocks before this one, and over those from it through `until`. So may
+    /// what they take. It is not below the span's end. Otherwise each block after the span has postings of its own.
+    pub period_start: Option<Height>,
     /// Only those of these tokens, which are in rising order.
     pub only: Option<Vec<Address>>,
     /// Only those of the tokens from the first of these through the second.
@@ -84,6 +87,7 @@ impl Focus {
     pub const fn until(until: Height) -> Self {
         Self {
             until,
+            period_start: None,
             only: None,
             between: [Address::ZERO, Address::repeat_byte(0xff)],
             kinds: Kinds::ALL,

@@ -2,6 +2,8 @@
 //!
 //! The crate `holdings-index` gives a subject's postings, and `tokens` applies the rules to them.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod answer;
 mod assess;
 mod books;

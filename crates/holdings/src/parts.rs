@@ -7,6 +7,7 @@ use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsErr
 use crate::{Statement, StatementLine, Subject, Warnings};
 use accounts::token_range::{FINEST, finest_of};
 use accounts::{Family, TokenRange};
+use admission::FairSemaphore;
 use corvid::{Address, Asset, Height, Span};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -16,8 +17,7 @@ use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::order::{Detail, Kinds};
 use holdings_index::section::{self, Excerpt, Malformed};
-use std::sync::Arc;
-use tokio::sync::Semaphore;
+use std::sync::{Arc, LazyLock};
 
 /// The most shards of one answer that are under way at once. It bounds the answer's memory, and what a small answer's calls
 /// may find queued on this node's link.
@@ -27,7 +27,7 @@ pub const MOST_PARTS_AHEAD: usize = 16;
 /// those are under way for one answer, and on one node.
 const GIANT_BYTES: usize = 32 << 20;
 const GIANT_SHARDS_AT_ONCE: usize = 3;
-static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
+static GIANT_SHARDS: LazyLock<FairSemaphore> = LazyLock::new(|| FairSemaphore::new(8, 8));
 
 /// Unless its rows tell better, a page's next range of tokens is about this many times those that it has read.
 const RANGE_GROWTH: usize = 2;
@@ -194,13 +194,21 @@ impl Asked {
         self.order(shard, Span::new(0, end), Detail::Net)
     }
 
+    /// The same for a statement from `from_block` on, which needs only the sums of what wallets bring and take in its period.
+    fn opening(&self, shard: TokenRange, from_block: Height) -> Order {
+        let mut order = self.below(shard, from_block);
+        order.focus.period_start = Some(from_block);
+        order
+    }
+
     pub async fn gather(&self, order: Order) -> Result<Vec<Excerpt>, HoldingsError> {
         Ok(self.service.gatherer.excerpts(&order).boxed().await?.remove(0))
     }
 
     /// The excerpts of an order from [`Self::below`], and those of the blocks from there through the bound.
     pub async fn gather_through(&self, below: Order, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
-        let rest = Order { span: Span::new(below.span.end, self.as_of.block + 1), detail, ..below.clone() };
+        let mut rest = Order { span: Span::new(below.span.end, self.as_of.block + 1), detail, ..below.clone() };
+        rest.focus.period_start = None;
         let (before, within) = futures::try_join!(self.gather(below), self.gather(rest))?;
         Ok([before, within].concat())
     }
@@ -262,7 +270,7 @@ impl Asked {
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
     ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
-        let sums = self.gather_through(self.below(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
+        let sums = self.gather_through(self.opening(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
         let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
         let subject = self.definition.clone();
         let part = move |excerpts: &[Excerpt]| {
@@ -277,7 +285,7 @@ impl Asked {
         shard: TokenRange,
         from_block: Height,
     ) -> Result<(TokenRange, Vec<Excerpt>), HoldingsError> {
-        let below = self.below(shard, from_block);
+        let below = self.opening(shard, from_block);
         if self.bytes.is_some() {
             return Ok((shard, self.gather_through(below, Detail::Sums).await?));
         }
@@ -311,7 +319,7 @@ impl Asked {
         while width < RANGE_PREFIXES / 2 {
             let (last, after) = stretch(&first.token, width);
             let shard = self.range(finest_of(&first.token), 0);
-            let mut below = self.below(shard, from_block);
+            let mut below = self.opening(shard, from_block);
             below.focus.between = [first.token, last];
             let (excerpts, tokens) =
                 futures::try_join!(self.gather_through(below, Detail::Sums), self.service.tokens(&self.as_of))?;
@@ -414,13 +422,11 @@ impl Asked {
         let (shards, asked) = (self.shards.clone(), Arc::new(self));
         let start = move |shard| {
             let work = part(asked.clone(), shard);
-            let in_turn = async move {
-                let _turn = if is_giant { GIANT_SHARDS.acquire().await.ok() } else { None };
+            admission::spawn(async move {
+                let _turn =
+                    if is_giant { Some(GIANT_SHARDS.acquire(&admission::current_user(), 1).await) } else { None };
                 work.await
-            };
-            let (task, result) = in_turn.remote_handle();
-            tokio::spawn(task);
-            result
+            })
         };
         stream::iter(shards).map(start).buffered(width).boxed()
     }

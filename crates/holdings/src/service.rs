@@ -13,7 +13,7 @@ use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::sums::{self, Sums};
 use ledger::Ledger;
 use locator::Locator;
-use net::supervisor::restarting;
+use net::supervisor::spawn_restarting;
 use std::{sync::Arc, time::Duration};
 use store::{Remote, Store, cache};
 
@@ -38,7 +38,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             sums: sums::Config::default(),
-            cache_bytes: 256 << 20,
+            cache_bytes: 384 << 20,
             whole_bytes: 1 << 30,
             unsharded_bytes: 32 << 20,
             look_up_silence: Duration::from_millis(120),
@@ -76,15 +76,15 @@ impl Holdings {
             store,
             remote: remote.clone(),
             locator,
-            gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 2, config.limits),
-            sheets: cache(config.cache_bytes / 2, |_, sheet: &Sheet| sheet.bytes()),
-            running: Kept::new(config.cache_bytes / 2),
+            gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 3, config.limits),
+            sheets: cache(config.cache_bytes / 3, |_, sheet: &Sheet| sheet.bytes()),
+            running: Kept::new(config.cache_bytes / 3),
             whole_bytes: config.whole_bytes,
             unsharded_bytes: config.unsharded_bytes,
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.remote, &*this.store).await });
         holdings.serve(routes, |_, Greeting| async { Ok(()) });
-        tokio::spawn(restarting("greeting stores", move || greeting::stay_connected(remote.clone())));
+        spawn_restarting("greeting stores", move || greeting::stay_connected(remote.clone()));
         holdings
     }
 

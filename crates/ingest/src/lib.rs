@@ -52,6 +52,8 @@ pub struct Config {
     pub workers: usize,
     /// The memory that its machine has for it beyond its allowance.
     pub spare_bytes: u64,
+    /// What its merges share with the node's other jobs. `None` if there are no others.
+    pub job_memory: Option<admission::JobMemory>,
     /// Whether this node reports new checkpoints to the ledger. Set it on every node with the ledger role.
     pub watch_checkpoints: bool,
     /// Whether to ask for packed blocks, as it does by default.
@@ -163,7 +165,9 @@ pub fn start(
     audited: Audited,
 ) -> io::Result<Arc<Ingest>> {
     let upkeep = accounts::roomy_upkeep_config(config.workers, config.spare_bytes);
-    let accounts = (config.workers > 0).then(|| accounts::Upkeep::start(upkeep, ledger.clone(), store.clone()));
+    let memory = config.job_memory.clone().unwrap_or_else(|| admission::JobMemory::of_workers(config.workers));
+    let accounts =
+        (config.workers > 0).then(|| accounts::Upkeep::start_within(memory, upkeep, ledger.clone(), store.clone()));
     let ingest = Ingest::new(Parts {
         locator: Some(locator),
         accounts,

@@ -65,7 +65,8 @@ impl Auditor {
         let accounts = blocking(move || draw(&own, legs)).await;
         for detail in [Detail::Legs { at_least: u64::MAX }, Detail::Net] {
             let want = Want { span, detail, tokens: TokenRange::ALL, only: None, only_names: false };
-            let found = self.reader.read_in_background(view, events.family, &accounts, want, u64::MAX).await?;
+            let found =
+                self.reader.read_in_background(view, events.family, &accounts, want, crate::quota::UNLIMITED).await?;
             let (own, accounts) = (events.clone(), accounts.clone());
             if !blocking(move || agrees(&found, &own, &accounts)).await {
                 return Err(AuditError::Legs(events.span));

@@ -60,7 +60,8 @@ impl Parts {
             Want { span, detail: Detail::Blocks { sides }, tokens: TokenRange::ALL, only: None, only_names: false };
         let mut unreadable = Vec::new();
         let mut slices: Slices = loop {
-            match self.read_runs(view, (family, &accounts, &want), &unreadable, (class, u64::MAX)).await {
+            match self.read_runs(view, (family, &accounts, &want), &unreadable, (class, super::quota::UNLIMITED)).await
+            {
                 Ok(slices) => break slices,
                 Err(Unread::Failed(failed)) => unreadable.extend(failed),
                 Err(Unread::TooLarge(_)) => return Ok(vec![span]),

@@ -6,6 +6,7 @@
 mod legs;
 mod locate;
 pub mod patience;
+pub mod quota;
 pub(crate) mod recent;
 pub(crate) mod remembered;
 mod replies;
@@ -23,6 +24,7 @@ use ledger::runs::RunId;
 use ledger::{Contracts, Ledger, State, View};
 use locator::{Locator, Spans, overlap};
 use patience::{Waited, Waits};
+use quota::{Quota, UNLIMITED};
 use recent::Recent;
 use remembered::Memos;
 use replies::{Claim, Replies};
@@ -90,7 +92,7 @@ pub enum ReadError {
     /// Ask again, perhaps on another node.
     #[error("{0}")]
     Unavailable(String),
-    /// Ask for fewer blocks, tokens or accounts. Only a caller that has set a limit gets this.
+    /// Ask for fewer blocks, tokens or accounts. Only a caller that has passed a [`Quota`] gets this.
     #[error("the legs that were asked for take {0} bytes")]
     TooLarge(u64),
 }
@@ -109,7 +111,7 @@ impl From<Malformed> for ReadError {
 
 impl store::RemoteError for ReadError {
     fn is_final(&self) -> bool {
-        false
+        matches!(self, Self::TooLarge(_))
     }
 }
 
@@ -141,6 +143,8 @@ pub struct ReadConfig {
     pub cache_bytes: u64,
     /// For the slices that this node is reading or sending for questions. Jobs have as much again.
     pub reply_bytes: u64,
+    /// The most legs that one scan may find for a question. What scans have found takes twice as much beside the cache.
+    pub scan_bytes: u64,
     /// How long a node may be silent in a look-up, and in a scan, before its work is begun another way as well.
     pub silence: [Duration; 2],
     /// A scan of more pages than this for each store is long. The default takes each about a second.
@@ -158,6 +162,7 @@ impl Default for ReadConfig {
         Self {
             cache_bytes: 256 << 20,
             reply_bytes: runtime::cores().clamp(2, 16) as u64 * (64 << 20),
+            scan_bytes: runtime::cores().clamp(4, 16) as u64 * (32 << 20),
             silence: [120, 1500].map(Duration::from_millis),
             long_scan_pages: 2048,
             vast_events: 1 << 24,
@@ -198,8 +203,16 @@ impl Reader {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> Arc<Self> {
-        let ReadConfig { cache_bytes, reply_bytes, silence, long_scan_pages, vast_events, patience, least_table_cost } =
-            config;
+        let ReadConfig {
+            cache_bytes,
+            reply_bytes,
+            scan_bytes,
+            silence,
+            long_scan_pages,
+            vast_events,
+            patience,
+            least_table_cost,
+        } = config;
         let share = |percent: u64| cache_bytes / 100 * percent;
         let small = Arc::new(SmallFiles::new(store.clone(), share(8)));
         let parts = Arc::new(Parts {
@@ -214,39 +227,49 @@ impl Reader {
             scanner: Scanner::new(store, share(5), long_scan_pages),
             waits: Waits::new(patience),
             vast_events,
-            memos: Memos::new(share(5)),
+            memos: Memos::new(share(5), scan_bytes),
             emitters: Emitters::new(share(5), least_table_cost),
         });
         runs::serve(&parts, routes);
         scan::serve(&parts, routes);
         let (follower, writer) = (parts.clone(), parts.clone());
-        tokio::spawn(net::supervisor::restarting("tables of emitters", move || writer.clone().write_tables()));
-        tokio::spawn(net::supervisor::restarting("emitters", move || follower.clone().follow()));
+        net::supervisor::spawn_restarting("tables of emitters", move || writer.clone().write_tables());
+        net::supervisor::spawn_restarting("emitters", move || follower.clone().follow());
         Arc::new(Self(parts))
     }
 
     /// The accounts must be distinct. The span may reach the view's provisional blocks.
+    ///
+    /// If a scan would find too many legs, it gives fewer blocks where the detail allows that, and is otherwise not ready.
     pub async fn read(
         &self,
         view: &View,
         family: Family,
         accounts: &[Address],
-        want: Want,
+        mut want: Want,
     ) -> Result<Found, ReadError> {
-        self.read_up_to(view, family, accounts, want, u64::MAX).await
+        let may_end_sooner = matches!(want.detail, Detail::Legs { at_least } if at_least < u64::MAX);
+        loop {
+            match self.read_within(view, family, accounts, want.clone(), UNLIMITED).await {
+                Err(ReadError::TooLarge(_)) if may_end_sooner => {
+                    want.span.end = want.span.start + want.span.len().div_ceil(4)
+                }
+                Err(ReadError::TooLarge(_)) => return Err(ReadError::NotReady(want.span)),
+                found => return found,
+            }
+        }
     }
 
-    /// The same, but [`ReadError::TooLarge`] in place of a second round of calls that would bring it to over `most_bytes`.
-    /// The first gives up to 32 MiB from each holder.
-    pub async fn read_up_to(
+    /// The same, but [`ReadError::TooLarge`] if the quota refuses, or if a scan of several blocks finds too many legs.
+    pub async fn read_within(
         &self,
         view: &View,
         family: Family,
         accounts: &[Address],
         want: Want,
-        most_bytes: u64,
+        quota: Quota<'_>,
     ) -> Result<Found, ReadError> {
-        self.0.read(view.clone(), family, accounts, want, (Class::LookUp, most_bytes)).boxed().await
+        self.0.read(view.clone(), family, accounts, want, (Class::LookUp, quota)).boxed().await
     }
 
     /// The same at a low priority, for a job. It may wait for runs too, but is never [`ReadError::NotReady`].
@@ -256,9 +279,9 @@ impl Reader {
         family: Family,
         accounts: &[Address],
         want: Want,
-        most_bytes: u64,
+        quota: Quota<'_>,
     ) -> Result<Found, ReadError> {
-        let read = self.0.read(view.clone(), family, accounts, want, (Class::Background, most_bytes));
+        let read = self.0.read(view.clone(), family, accounts, want, (Class::Background, quota));
         store::in_background(read.boxed()).await
     }
 
@@ -290,7 +313,7 @@ impl Parts {
         family: Family,
         accounts: &[Address],
         mut want: Want,
-        (class, most_bytes): (Class, u64),
+        (class, quota): (Class, Quota<'_>),
     ) -> Result<Found, ReadError> {
         if accounts.is_empty() || want.span.is_empty() {
             return Ok(Found { slices: Vec::new(), want, contracts: view.contracts.clone() });
@@ -318,12 +341,12 @@ impl Parts {
             }
             let scanned = async {
                 match scan {
-                    Some(scan) => self.finish_scan(scan, span, &patience).boxed().await,
+                    Some(scan) => self.finish_scan(scan, span, &patience, quota).boxed().await,
                     None => Ok(Some(Vec::new())),
                 }
             };
             let (from_runs, from_recent, scanned) = futures::join!(
-                self.read_runs(&view, (family, &accounts, &want), &unreadable, (class, most_bytes)),
+                self.read_runs(&view, (family, &accounts, &want), &unreadable, (class, quota)),
                 self.read_recent(&view, family, &accounts, (&small, span), class),
                 scanned
             );

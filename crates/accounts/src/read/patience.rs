@@ -6,6 +6,7 @@
 
 use super::{ReadError, holes, unavailable};
 use crate::Family;
+use admission::FairSemaphore;
 use corvid::Span;
 use ledger::runs::RunId;
 use ledger::{IndexGeneration, Segment, State, View};
@@ -23,6 +24,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How many times at most it tries a run again that could not be read.
 const RETRIES: u32 = 16;
 
+/// The pieces of work that may outlive one user's questions at once, and those of all users.
+const OUTLIVING: (usize, usize) = (16, 64);
+
 pub enum Waited {
     /// This view may have more that can be read.
     Came(View),
@@ -36,11 +40,12 @@ pub struct Waits {
     limit: Duration,
     /// For each family, the last holes that a question waited for in vain. No other waits until something has come there.
     in_vain: Mutex<BTreeMap<Family, (IndexGeneration, Spans)>>,
+    outliving: FairSemaphore,
 }
 
 impl Waits {
     pub fn new(limit: Duration) -> Self {
-        Self { limit, in_vain: Mutex::default() }
+        Self { limit, in_vain: Mutex::default(), outliving: FairSemaphore::new(OUTLIVING.0, OUTLIVING.1) }
     }
 
     pub fn begin(&self, family: Family, span: Span) -> Patience<'_> {
@@ -120,12 +125,13 @@ impl Patience<'_> {
         timeout_at(self.deadline, tokio::task::unconstrained(work)).await.map_err(|_| ReadError::NotReady(self.span))
     }
 
-    /// `work` goes on if the time is up, or the question is dropped.
+    /// Once it has begun, `work` goes on if the time is up, or the question is dropped.
     pub async fn outliving<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, ReadError>> + Send + 'static,
     ) -> Result<T, ReadError> {
-        self.within(tokio::spawn(work)).await?.map_err(unavailable)?
+        let permit = self.within(self.waits.outliving.acquire(&admission::current_user(), 1)).await?;
+        self.within(admission::outlive(permit, work)).await?.map_err(unavailable)?
     }
 }
 

@@ -269,7 +269,9 @@ impl Parts {
         if is_few {
             find()
         } else {
-            self.turns.run(class.max(Class::Large), Weight::Light, async move { find() }).await
+            self.turns
+                .run((class.max(Class::Large), &admission::current_user()), Weight::Light, async move { find() })
+                .await
         }
     }
 }

@@ -13,6 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A call that has not reserved its room gets this much at most, or a quarter of all.
 const CALL_BYTES: u64 = 32 << 20;
 
+/// The same for a question, whose caller has reserved nothing yet either.
+const QUESTION_CALL_BYTES: u64 = 8 << 20;
+
 /// So much of that is not counted, or a 128th of all, so that a small call never waits behind large ones.
 const FREE_BYTES: u64 = 1 << 20;
 
@@ -47,7 +50,7 @@ impl Replies {
 
     /// Another node's call. A slice that is larger than all the room waits until it is alone.
     pub async fn admit(&self, class: Class, claim: Claim) -> Allowance {
-        let (room, most) = (self.rooms[usize::from(class == Class::Background)].clone(), self.most(claim));
+        let (room, most) = (self.rooms[usize::from(class == Class::Background)].clone(), self.most(class, claim));
         let (free, permit) = match claim {
             Claim::Reserved(bytes) => (most, room.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await.ok()),
             _ => (FREE_BYTES.min(self.bytes / 128), None),
@@ -55,14 +58,20 @@ impl Replies {
         Allowance { room, free, most, taken: Mutex::new((0, Vec::from_iter(permit))) }
     }
 
-    /// A read of this node's own takes none of the room: its caller may leave it standing while waiting for another.
-    pub fn admit_own(&self, claim: Claim) -> Allowance {
-        Allowance { room: self.rooms[0].clone(), free: u64::MAX, most: self.most(claim), taken: Mutex::default() }
+    /// A read of this node's own takes none of the room, since its caller may leave it standing while waiting for another. That caller's quota bounds it.
+    pub fn admit_own(&self, class: Class, claim: Claim) -> Allowance {
+        Allowance {
+            room: self.rooms[0].clone(),
+            free: u64::MAX,
+            most: self.most(class, claim),
+            taken: Mutex::default(),
+        }
     }
 
-    fn most(&self, claim: Claim) -> u64 {
+    fn most(&self, class: Class, claim: Claim) -> u64 {
         match claim {
-            Claim::AsFree => self.call_bytes(),
+            Claim::AsFree if class == Class::Background => self.call_bytes(),
+            Claim::AsFree => self.call_bytes().min(QUESTION_CALL_BYTES),
             Claim::Reserved(_) => u64::MAX,
             Claim::Sizes | Claim::LargeSizes => 0,
         }
@@ -112,6 +121,7 @@ mod tests {
         drop(calls);
         let alone = admit(Class::Large, Claim::Reserved(1 << 40)).unwrap();
         assert!(alone.take(1 << 40) && !call().take(101));
-        assert!(replies.admit_own(Claim::AsFree).take(3200) && !replies.admit_own(Claim::AsFree).take(3201));
+        let own = || replies.admit_own(Class::Large, Claim::AsFree);
+        assert!(own().take(3200) && !own().take(3201));
     }
 }

@@ -1,5 +1,6 @@
 //! Gets slices from the holders of the runs' shards. An account's shards are on the same stores, so it takes one call.
 
+use super::quota::Quota;
 use super::replies::{Allowance, Claim};
 use super::turns::{Class, Weight};
 use super::{Accounts, Parts, ReadError, Slices, Want};
@@ -55,6 +56,8 @@ struct Seek<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct Read {
     want: Want,
+    /// Whose turns it takes.
+    user: Arc<str>,
     class: Class,
     claim: Claim,
     horizon: Height,
@@ -86,6 +89,7 @@ pub fn serve(parts: &Arc<Parts>, routes: &mut net::Routes) {
 struct Reading<'a> {
     parts: &'a Parts,
     want: &'a Want,
+    user: Arc<str>,
     class: Class,
     /// Each call that has reserved slices claims its own seeks' bytes.
     claim: Claim,
@@ -130,6 +134,7 @@ impl RemoteTask for Reading<'_> {
         };
         Read {
             want: self.want.clone(),
+            user: self.user.clone(),
             class: self.class,
             claim: match self.claim {
                 Claim::Reserved(_) => Claim::Reserved(items.iter().map(|&nth| self.seeks[nth].bytes).sum()),
@@ -146,7 +151,7 @@ impl RemoteTask for Reading<'_> {
         let note = |error: &ReadError| tracing::debug!(%error, "a run was not read, and its blocks are scanned");
         let kept = move |results: Vec<Result<_, _>>| results.into_iter().flat_map(|it| it.inspect_err(note)).collect();
         self.parts
-            .seek_all(self.call(items), Arc::new(self.parts.replies.admit_own(self.claim)))
+            .seek_all(self.call(items), Arc::new(self.parts.replies.admit_own(self.class, self.claim)))
             .map(kept)
             .map(Ok)
             .boxed()
@@ -198,7 +203,7 @@ impl<'a> Reading<'a> {
             ));
         }
         let (class, claim) = (self.class.max(Class::Large), Claim::Reserved(0));
-        Reading { parts: self.parts, want: self.want, class, claim, horizon, groups, seeks }
+        Reading { parts: self.parts, want: self.want, user: self.user.clone(), class, claim, horizon, groups, seeks }
     }
 }
 
@@ -210,13 +215,13 @@ pub(super) enum Unread {
 }
 
 impl Parts {
-    /// The slices of every run but the `unreadable`. Those that a holder has withheld are fetched only if all have up to `most_bytes`.
+    /// The slices of every run but the `unreadable`. Those that a holder has withheld are fetched only if the quota allows all.
     pub(super) async fn read_runs(
         &self,
         view: &State,
         (family, accounts, want): (Family, &Accounts, &Want),
         unreadable: &[RunId],
-        (class, most_bytes): (Class, u64),
+        (class, quota): (Class, Quota<'_>),
     ) -> Result<Slices, Unread> {
         let first = self.reading(view, (family, accounts, want), unreadable, class).map_err(Unread::Failed)?;
         let (mut slices, owed) = first.ask(view).await.map_err(Unread::Failed)?;
@@ -230,7 +235,7 @@ impl Parts {
                 .chain(owed.iter().map(|it| (it.2.bytes, it.2.end)))
         };
         let (bytes, horizon) = (all().map(|it| it.0).sum(), all().map(|it| it.1).fold(Height::MAX, Height::min));
-        if bytes > most_bytes {
+        if !quota(bytes) {
             return Err(Unread::TooLarge(bytes));
         }
         let (more, owed) = first.of_withheld(accounts, &owed, horizon).ask(view).await.map_err(Unread::Failed)?;
@@ -282,11 +287,12 @@ impl Parts {
         }
         let is_large = seeks.iter().map(|seek| groups[seek.group].numbers.len()).sum::<usize>() > LOOK_UP_SEEKS;
         let class = class.max(if is_large { Class::Large } else { Class::LookUp });
-        Ok(Reading { parts: self, want, class, claim: Claim::AsFree, horizon: Height::MAX, groups, seeks })
+        let user = admission::current_user();
+        Ok(Reading { parts: self, want, user, class, claim: Claim::AsFree, horizon: Height::MAX, groups, seeks })
     }
 
     async fn seek_all(&self, read: Read, room: Arc<Allowance>) -> Vec<Result<(usize, Offers), ReadError>> {
-        let Read { want, class, claim, horizon, groups, seeks } = read;
+        let Read { want, user, class, claim, horizon, groups, seeks } = read;
         let want = Arc::new((want, Joint::new(horizon, claim == Claim::LargeSizes, move |bytes| room.take(bytes))));
         let weight = |accounts: &[Address]| if accounts.len() > LOOK_UP_SEEKS { Weight::Heavy } else { Weight::Light };
         let width = groups.iter().map(|it| self.turns.width(class, weight(it))).min().unwrap_or(1);
@@ -298,7 +304,7 @@ impl Parts {
             if class == Class::LookUp {
                 read.boxed()
             } else {
-                self.turns.run(class, weight(&groups[group]), read).boxed()
+                self.turns.run((class, &user), weight(&groups[group]), read).boxed()
             }
         };
         stream::iter(seeks).map(seek).buffer_unordered(width).collect().boxed().await

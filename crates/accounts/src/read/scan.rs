@@ -68,20 +68,30 @@ pub trait Subject: Clone + Send + Sync + Serialize + DeserializeOwned + 'static 
     type Found: Send + Serialize + DeserializeOwned + 'static;
 
     fn read(self, reading: Reading) -> BoxFuture<'static, Result<Self::Found, ReadError>>;
+
+    /// A call fails with [`ReadError::TooLarge`] once what it has found has more [`Self::bytes`].
+    fn most_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn bytes(_: &Self::Found) -> u64 {
+        0
+    }
 }
 
 /// All legs of some accounts, which are in rising order.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Legs {
     accounts: Arc<[Address]>,
+    most_bytes: Option<u64>,
     /// Making it takes a good part of one search, so the targets of a call share it.
     #[serde(skip)]
     wallets: Arc<OnceLock<Wallets>>,
 }
 
 impl Legs {
-    pub fn of(accounts: &[Address]) -> Self {
-        Self { accounts: accounts.into(), wallets: Arc::default() }
+    pub fn of(accounts: &[Address], most_bytes: Option<u64>) -> Self {
+        Self { accounts: accounts.into(), most_bytes, wallets: Arc::default() }
     }
 }
 
@@ -99,6 +109,14 @@ impl Subject for Legs {
             Ok(if is_few { slices() } else { store::blocking(slices).await })
         }
         .boxed()
+    }
+
+    fn most_bytes(&self) -> u64 {
+        self.most_bytes.unwrap_or(u64::MAX)
+    }
+
+    fn bytes(slices: &Slices) -> u64 {
+        (size_of_val(&**slices) + slices.iter().map(|(_, slice)| slice.bytes()).sum::<usize>()) as u64
     }
 }
 
@@ -150,6 +168,8 @@ pub struct Scan<S> {
     family: Family,
     targets: Vec<Target>,
     class: Class,
+    /// Whose turns it takes.
+    user: Arc<str>,
     /// Of the caller's view.
     revision: Revision,
 }
@@ -174,7 +194,8 @@ impl<S: Subject> Scan<S> {
         };
         let view = parts.remote.view_with(CATCH_UP, |view| view.revision >= self.revision || has_all(view));
         let view = view.await.map_err(unavailable)?;
-        parts.scanning(&view, self.family, self.subject, self.class).here(self.targets).await
+        let scanning = parts.scanning(&view, self.family, self.subject, self.class);
+        Scanning { user: self.user, ..scanning }.here(self.targets).await
     }
 }
 
@@ -222,6 +243,7 @@ pub struct Scanning<'a, S> {
     family: Family,
     subject: S,
     class: Class,
+    user: Arc<str>,
 }
 
 impl Parts {
@@ -232,7 +254,7 @@ impl Parts {
         subject: S,
         class: Class,
     ) -> Scanning<'a, S> {
-        Scanning { parts: self, view, family, subject, class }
+        Scanning { parts: self, view, family, subject, class, user: admission::current_user() }
     }
 }
 
@@ -263,7 +285,14 @@ impl<S: Subject> RemoteTask for Scanning<'_, S> {
 
     fn call(&self, targets: Vec<Target>) -> Scan<S> {
         let Self { family, class, .. } = *self;
-        Scan { subject: self.subject.clone(), family, targets, class, revision: self.view.revision }
+        Scan {
+            subject: self.subject.clone(),
+            family,
+            targets,
+            class,
+            user: self.user.clone(),
+            revision: self.view.revision,
+        }
     }
 
     fn here(&self, targets: Vec<Target>) -> BoxFuture<'_, Reply<S>> {
@@ -271,9 +300,18 @@ impl<S: Subject> RemoteTask for Scanning<'_, S> {
         let width = targets.iter().map(|it| parts.turns.width(class, it.weight(view))).max().unwrap_or(1);
         let read = move |target: Target| {
             let read = self.subject.clone().read(Reading { parts: parts.clone(), view: view.clone(), family, target });
-            parts.turns.run(class, target.weight(view), read).map(move |found| Ok((target, found?))).boxed()
+            parts
+                .turns
+                .run((class, &self.user), target.weight(view), read)
+                .map(move |found| Ok((target, found?)))
+                .boxed()
         };
-        stream::iter(targets).map(read).buffer_unordered(width).try_collect().boxed()
+        let mut bytes = 0;
+        let within_limit = move |found: Result<(Target, S::Found), ReadError>| {
+            bytes += found.as_ref().map_or(0, |(_, found)| S::bytes(found));
+            if bytes > self.subject.most_bytes() { Err(ReadError::TooLarge(bytes)) } else { found }
+        };
+        stream::iter(targets).map(read).buffer_unordered(width).map(within_limit).try_collect().boxed()
     }
 }
 

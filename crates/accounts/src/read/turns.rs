@@ -1,8 +1,7 @@
-//! Keeps large reads out of the way of small ones.
+//! Keeps large reads out of the way of small ones, and one user's out of the way of another's.
 
+use admission::FairSemaphore;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use tokio::sync::Semaphore;
 
 /// Reads that a look-up has under way, and all look-ups' scans together. They wait mostly for the disk.
 const LOOK_UPS_AT_ONCE: usize = 64;
@@ -44,7 +43,7 @@ pub enum Weight {
 
 pub struct Turns {
     /// For each class, its own and those for the archive.
-    slots: [[Arc<Semaphore>; 2]; 3],
+    slots: [[FairSemaphore; 2]; 3],
     /// Of a class that is not look-ups.
     width: usize,
 }
@@ -54,7 +53,7 @@ impl Turns {
         let width = HEAVY * (runtime::cores() / 2).clamp(4, 8);
         let archived = ARCHIVED_AT_ONCE / HEAVY;
         let widths = [[LOOK_UPS_AT_ONCE, ARCHIVED_AT_ONCE], [width, archived], [width, archived]];
-        Self { slots: widths.map(|pair| pair.map(|width| Arc::new(Semaphore::new(width)))), width }
+        Self { slots: widths.map(|pair| pair.map(|width| FairSemaphore::new(width, width))), width }
     }
 
     /// How many pieces one call should have under way or waiting. So calls take turns, and a long one holds up no other.
@@ -68,12 +67,12 @@ impl Turns {
 
     pub async fn run<T: Send + 'static>(
         &self,
-        class: Class,
+        (class, user): (Class, &str),
         weight: Weight,
         work: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        let slots = self.slots[class as usize][usize::from(weight == Weight::Archived)].clone();
-        let turn = slots.acquire_many_owned(if weight == Weight::Heavy { HEAVY as u32 } else { 1 }).await;
+        let slots = &self.slots[class as usize][usize::from(weight == Weight::Archived)];
+        let turn = slots.acquire(user, if weight == Weight::Heavy { HEAVY } else { 1 }).await;
         // A thread cannot be stopped, so the turn goes with the work, and outlasts a caller that gives up.
         let work = Box::pin(async move { (work.await, turn).0 });
         if class == Class::LookUp { work.await } else { store::on_background_thread(work).await }

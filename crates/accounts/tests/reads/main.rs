@@ -3,6 +3,7 @@
 mod world;
 
 use accounts::emitters::SeenEmitters;
+use accounts::quota::{UNLIMITED, up_to};
 use accounts::{Detail, Family, ReadConfig, ReadError, Role, Want};
 use corvid::{Span, token::Form};
 use ledger::{Command, DecoderVersion};
@@ -101,7 +102,7 @@ async fn what_a_holder_has_no_room_for_comes_once_in_a_second_round_or_is_only_m
     for reader in world.readers() {
         let found = reader.read(&view, family, &accounts, all_legs(span)).await.unwrap();
         assert!(found.want.span == span && legs_of(&found) == expected);
-        let refusal = reader.read_up_to(&view, family, &accounts[..1], all_legs(span), 1000).await.err();
+        let refusal = reader.read_within(&view, family, &accounts[..1], all_legs(span), &up_to(1000)).await.err();
         let sizes = async |only_large| reader.sizes(&view, family, &accounts, &all_legs(span), only_large).await;
         let (all, large) = (sizes(false).await, sizes(true).await);
         let mut read = vec![0; accounts.len()];
@@ -115,6 +116,43 @@ async fn what_a_holder_has_no_room_for_comes_once_in_a_second_round_or_is_only_m
             "{refusal:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_that_finds_too_many_legs_is_given_up_once_and_fewer_blocks_are_read() {
+    for long_scan_pages in [0, u64::MAX >> 8] {
+        let world = World::new(
+            16,
+            ReadConfig { scan_bytes: 16 << 10, long_scan_pages, patience: FOR_EVER, ..ReadConfig::default() },
+        )
+        .await;
+        world.stop_the_worker();
+        let (view, family, span, reader) = (world.view(), Family::Balances, windows(0, 16), &world.forgetful);
+        let accounts = world.accounts(&view, family).await;
+        let refusal = reader.read_within(&view, family, &accounts, all_legs(span), UNLIMITED).await.err();
+        assert!(matches!(refusal, Some(ReadError::TooLarge(bytes)) if bytes > 16 << 10), "{refusal:?}");
+        world.take_scanned(&view);
+        assert_eq!(reader.read(&view, family, &accounts, all_legs(span)).await.err(), Some(ReadError::NotReady(span)));
+        assert_eq!(world.take_scanned(&view), [0; 0]);
+
+        let first = Want { detail: Detail::Legs { at_least: 1 << 30 }, ..all_legs(span) };
+        let found = reader.read(&view, family, &accounts, first).await.unwrap();
+        assert!(found.want.span.start == 0 && (1..span.end).contains(&found.want.span.end));
+        assert!(legs_of(&found) == world.expected(&view, family, &accounts, found.want.span).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_for_a_job_keeps_to_its_quota() {
+    let world = World::new(16, ReadConfig { scan_bytes: 16 << 10, ..ReadConfig::default() }).await;
+    world.stop_the_worker();
+    let (view, family, span) = (world.view(), Family::Balances, windows(0, 16));
+    let accounts = world.accounts(&view, family).await;
+    let refusal =
+        world.forgetful.read_in_background(&view, family, &accounts, all_legs(span), &up_to(1000)).await.err();
+    assert!(matches!(refusal, Some(ReadError::TooLarge(_))), "{refusal:?}");
+    let found = world.forgetful.read_in_background(&view, family, &accounts, all_legs(span), UNLIMITED).await;
+    assert!(legs_of(&found.unwrap()) == world.expected(&view, family, &accounts, span).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -345,7 +383,7 @@ async fn a_job_and_a_scan_that_is_not_long_are_never_refused() {
         let (view, family, span, reader) = (world.view(), Family::Balances, windows(0, 40), &world.forgetful);
         let (accounts, start) = (world.accounts(&view, family).await, std::time::Instant::now());
         let found = match is_job {
-            true => reader.read_in_background(&view, family, &accounts[..1], all_legs(span), u64::MAX).await,
+            true => reader.read_in_background(&view, family, &accounts[..1], all_legs(span), UNLIMITED).await,
             false => reader.read(&view, family, &accounts[..1], all_legs(span)).await,
         };
         assert!(start.elapsed() >= MOMENT, "it waits for runs first");

@@ -1,5 +1,6 @@
 //! Takes postings in any order, and makes sections of them.
 
+use super::memory::Charge;
 use crate::order::{Detail, Extent};
 use crate::posting::{ItemPosting, Posting};
 use crate::section::{SectionWriter, rank};
@@ -22,17 +23,20 @@ impl Draft {
     }
 }
 
-pub struct Drafts {
+pub struct Drafts<'a> {
     extent: Extent,
+    charge: &'a Charge,
+    /// Whether the charge was refused. Nothing more is kept then.
+    pub is_stopped: bool,
     /// So many are sorted together.
     most: usize,
     drafts: Vec<Draft>,
     sections: Vec<Bytes>,
 }
 
-impl Drafts {
-    pub fn new(extent: Extent, most: usize) -> Self {
-        Self { extent, most, drafts: Vec::new(), sections: Vec::new() }
+impl<'a> Drafts<'a> {
+    pub fn new(extent: Extent, most: usize, charge: &'a Charge) -> Self {
+        Self { extent, charge, is_stopped: false, most, drafts: Vec::new(), sections: Vec::new() }
     }
 
     #[inline]
@@ -50,7 +54,10 @@ impl Drafts {
     }
 
     fn write(&mut self) {
-        let Self { extent, drafts, sections, .. } = self;
+        let Self { extent, charge, is_stopped, drafts, sections, .. } = self;
+        if *is_stopped {
+            return drafts.clear();
+        }
         // Tokens seldom share their first 32 bits, and whole words sort several times faster than addresses.
         let mut order = Vec::from_iter(drafts.iter().zip(0..).map(|(it, nth)| rank(&it.token).0 >> 32 << 32 | nth));
         order.sort_unstable();
@@ -84,7 +91,9 @@ impl Drafts {
                 items.clear();
             }
         }
-        sections.extend(Some(writer.finish()).filter(|section| !section.is_empty()));
+        let section = writer.finish();
+        *is_stopped = !charge.add(section.len());
+        sections.extend(Some(section).filter(|section| !section.is_empty()));
         drafts.clear();
     }
 }

@@ -4,6 +4,7 @@
 //! are stored. A span whose legs would take too much memory is cut into several windows.
 
 mod drafts;
+mod memory;
 mod repeats;
 mod threads;
 mod translate;
@@ -16,12 +17,13 @@ use crate::posting::Kind;
 use crate::section::Excerpt;
 use accounts::format::{Slice, shard_of};
 use accounts::{ReadError, TokenRange, Want};
-use corvid::{Address, Span};
+use corvid::{Address, Height, Span};
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use ledger::{Contracts, Ownership, View};
+use memory::{Charge, WindowPermit};
+use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A fund's busiest wallet is taken to have so many times the mean of its wallets' legs.
 const BUSIEST_SHARE: u64 = 16;
@@ -30,14 +32,6 @@ const READS_AT_ONCE: usize = 8;
 
 /// Wallets are read in the order of so many bits of their shards, so that no shard is gone through for many reads.
 const SHARD_BITS: u8 = 16;
-
-/// Questions take turns to hold a window with more than the first of these. Those past the second have turns of their own, so
-/// that an ordinary fund never waits for a giant.
-const LARGE_WINDOW_BYTES: [usize; 2] = [16 << 20, 64 << 20];
-static LARGE_WINDOWS: [Semaphore; 2] = [Semaphore::const_new(4), Semaphore::const_new(2)];
-
-/// With its place in those.
-type Turn = (usize, SemaphorePermit<'static>);
 
 /// How much is worked on at once.
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +50,7 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         Self {
-            window_bytes: runtime::cores() * (64 << 20),
+            window_bytes: runtime::cores().clamp(4, 16) * (32 << 20),
             wallet_legs: 1 << 20,
             wallets_per_read: 2048,
             bytes_per_thread: 512 << 10,
@@ -91,6 +85,18 @@ impl Terms {
     fn concerns(&self, stake: &Ownership) -> bool {
         self.extent.span.start < end_of(stake) && stake.from_block <= self.focus.until
     }
+
+    /// What wallets bring or take from `block` up to the one that this gives may be summed.
+    fn stretch_end(&self, block: Height) -> Height {
+        let end = match self.focus.period_start {
+            _ if self.extent.detail == Detail::Legs => block + 1,
+            _ if block < self.extent.span.end => self.extent.span.end,
+            Some(start) if block < start => start,
+            Some(_) => Height::MAX,
+            None => block + 1,
+        };
+        end.min(self.focus.until.saturating_add(1))
+    }
 }
 
 /// Some wallets' legs in the blocks of `want`.
@@ -100,15 +106,14 @@ struct Window {
     contracts: Vec<Contracts>,
     want: Want,
     bytes: usize,
-    _turn: Option<Turn>,
+    _permit: WindowPermit,
 }
 
 enum Attempt {
     Read(Window),
     /// It would take about so many bytes.
     Exceeds(usize),
-    /// It is given up meanwhile, since reads that were left standing could hold up those whose turn it is.
-    NeedsTurn(usize),
+    NeedsPermit,
 }
 
 impl Direct<'_> {
@@ -191,46 +196,57 @@ impl Direct<'_> {
     async fn read(&self, wallets: &[Address], span: Span, detail: accounts::Detail) -> Result<Window, HoldingsError> {
         let (only, only_names) = (self.focus.only.clone(), self.focus.kinds == Kinds::COUNTS);
         let mut want = Want { span, detail, tokens: self.extent.tokens, only, only_names };
-        let mut turn = None;
+        let mut permit = WindowPermit::default();
         loop {
-            match self.try_read(wallets, &want, &mut turn).await? {
-                Attempt::Read(window) => return Ok(Window { _turn: turn, ..window }),
+            match self.try_read(wallets, &want, &mut permit).await? {
+                Attempt::Read(window) => return Ok(Window { _permit: permit, ..window }),
                 Attempt::Exceeds(bytes) => {
-                    want.span = first_of(want.span, want.span.len() / (bytes / self.room.window_bytes + 1) as u64)
+                    want.span =
+                        first_of(want.span, want.span.len() / (bytes / self.room.window_bytes + 1).max(2) as u64)
                 }
-                Attempt::NeedsTurn(size) => {
-                    drop(turn);
-                    turn = LARGE_WINDOWS[size].acquire().await.ok().map(|it| (size, it));
-                }
+                Attempt::NeedsPermit => permit.wait().await,
             }
         }
     }
 
+    /// The reads share one quota, so none fetches much before the window has a permit for it.
     async fn try_read(
         &self,
         wallets: &[Address],
         want: &Want,
-        turn: &mut Option<Turn>,
+        permit: &mut WindowPermit,
     ) -> Result<Attempt, HoldingsError> {
         let (Self { accounts, view, .. }, family) = (self, self.extent.family);
-        let window_bytes = if want.span.len() > 1 { self.room.window_bytes as u64 } else { u64::MAX };
+        let window_bytes = if want.span.len() > 1 { self.room.window_bytes } else { usize::MAX };
+        let reserved = Mutex::new((0, permit));
+        let quota = &|bytes: u64| {
+            let (total, permit) = &mut *reserved.lock();
+            *total += bytes as usize;
+            *total <= window_bytes && bytes <= self.focus.most_bytes && permit.try_cover(*total)
+        };
         let read = |start: usize| {
             let some = &wallets[start..wallets.len().min(start + self.room.wallets_per_read)];
-            let found =
-                accounts.read_up_to(view, family, some, want.clone(), window_bytes.min(self.focus.most_bytes)).boxed();
+            let found = accounts.read_within(view, family, some, want.clone(), quota).boxed();
             found.map(move |found| found.map(|found| (some, found)))
         };
         let mut reads = stream::iter((0..wallets.len()).step_by(self.room.wallets_per_read))
             .map(read)
             .buffer_unordered(READS_AT_ONCE)
             .boxed();
-        let mut window =
-            Window { slices: Vec::new(), contracts: Vec::new(), want: want.clone(), bytes: 0, _turn: None };
+        let mut window = Window {
+            slices: Vec::new(),
+            contracts: Vec::new(),
+            want: want.clone(),
+            bytes: 0,
+            _permit: WindowPermit::default(),
+        };
         let mut done = 0;
         while let Some(read) = reads.next().await {
+            let (total, permit) = &mut *reserved.lock();
             let (some, found) = match read {
+                _ if permit.is_lacking() => return Ok(Attempt::NeedsPermit),
                 Err(ReadError::TooLarge(bytes)) if bytes <= self.focus.most_bytes => {
-                    return Ok(Attempt::Exceeds(window.bytes + bytes as usize));
+                    return Ok(Attempt::Exceeds((*total).max(window.bytes + bytes as usize)));
                 }
                 read => read?,
             };
@@ -240,13 +256,12 @@ impl Direct<'_> {
             let dictionary = window.contracts.len() as u32;
             window.contracts.push(found.contracts);
             window.slices.extend(found.slices.into_iter().map(|(nth, slice)| (some[nth as usize], dictionary, slice)));
-            if done < wallets.len() && window.bytes > self.room.window_bytes && want.span.len() > 1 {
-                return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + self.room.window_bytes / 2));
+            if done < wallets.len() && window.bytes > window_bytes {
+                return Ok(Attempt::Exceeds(window.bytes / done * wallets.len() + window_bytes / 2));
             }
-            let size = LARGE_WINDOW_BYTES.iter().rposition(|&least| window.bytes > least);
-            if let Some(size) = size.filter(|&size| turn.as_ref().is_none_or(|(held, _)| *held < size)) {
-                let Ok(free) = LARGE_WINDOWS[size].try_acquire() else { return Ok(Attempt::NeedsTurn(size)) };
-                *turn = Some((size, free));
+            *total = window.bytes.max(*total);
+            if !permit.try_cover(*total) {
+                return Ok(Attempt::NeedsPermit);
             }
         }
         Ok(Attempt::Read(window))
@@ -263,12 +278,14 @@ impl Direct<'_> {
             return Ok(earlier);
         }
         let (definitions, threads) = (self.definitions.to_vec(), runtime::cores());
-        let bytes =
-            window.bytes * translate::GROWTH + earlier.iter().flatten().map(|it| it.section.len()).sum::<usize>();
+        let (made, awaited) = (earlier.iter().flatten().map(|it| it.section.len()).sum(), Arc::new(()));
+        let (bytes, charge) = (window.bytes * translate::GROWTH + made, Charge::new(&awaited, made));
         let work = move || {
             window.slices.sort_by_key(|it| it.0);
-            let each = definitions.iter().zip(earlier);
-            each.map(|(definition, earlier)| translate::add(definition, &window, &terms, threads, earlier)).collect()
+            let add = |(definition, earlier): (&Arc<Definition>, _)| {
+                translate::add(definition, &window, (&terms, &charge), threads, earlier)
+            };
+            definitions.iter().zip(earlier).map(add).collect()
         };
         cpu::compute(bytes, TokenRange::ALL, work).await
     }

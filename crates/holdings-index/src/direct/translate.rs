@@ -4,6 +4,7 @@
 //! takes whenever it leaves. An event that names wallets counts once, from the first block at which any of them is owned.
 
 use super::drafts::Drafts;
+use super::memory::Charge;
 use super::repeats::{Internal, Lots, Naming, Sides};
 use super::threads::share;
 use super::{Terms, Window};
@@ -29,7 +30,7 @@ type Task<'a> = (&'a [Ownership], usize);
 pub fn add(
     definition: &Definition,
     window: &Window,
-    terms: &Terms,
+    (terms, charge): (&Terms, &Charge),
     most_threads: usize,
     mut earlier: Vec<Excerpt>,
 ) -> Result<Vec<Excerpt>, HoldingsError> {
@@ -40,12 +41,16 @@ pub fn add(
         (most_threads.min(tasks.len().max(1)), !tasks.iter().map(|it| it.0[0].wallet).all_equal());
     let internal = if has_several { internal(&tasks, window, terms, threads)? } else { Internal::default() };
     let drafted = share(threads, tasks.iter(), |tasks| {
-        let (drafts, named) = (Drafts::new(terms.extent, terms.room.drafts), has_several.then(|| Lots::new(threads)));
+        let (drafts, named) =
+            (Drafts::new(terms.extent, terms.room.drafts, charge), has_several.then(|| Lots::new(threads)));
         let mut drafting =
             Drafting { terms, internal: &internal, stakes: &[], drafts, carried: HashMap::default(), named };
         for &(stakes, nth) in tasks {
             drafting.turn_to(stakes);
             window.visit(nth, &mut drafting)?;
+            if drafting.drafts.is_stopped {
+                break;
+            }
         }
         drafting.turn_to(&[]);
         Ok::<_, HoldingsError>((drafting.drafts, drafting.named))
@@ -57,8 +62,9 @@ pub fn add(
         });
     }
 
-    let finish = |all: &mut dyn Iterator<Item = Drafts>| all.flat_map(Drafts::finish).collect_vec();
+    let finish = |all: &mut dyn Iterator<Item = Drafts<'_>>| all.flat_map(Drafts::finish).collect_vec();
     let sections = share(threads, drafts.into_iter(), finish).into_iter().flatten();
+    charge.check()?;
     let known = earlier.len();
     earlier.extend(sections.map(|section| Excerpt { section, sources: terms.extent.span }));
     if terms.extent.detail == Detail::Legs || earlier.len() <= known.max(1) {
@@ -171,7 +177,7 @@ struct Drafting<'a> {
     internal: &'a Internal,
     /// Those of the wallet that is being visited. Their *edges* are their starts and ends, which are numbered in order.
     stakes: &'a [Ownership],
-    drafts: Drafts,
+    drafts: Drafts<'a>,
     /// The sums of the wallet's legs, by the first wanted edge that comes after them.
     carried: HashMap<(Measured, usize), Posting>,
     /// The events that may name other wallets too. `None` if there is only one.
@@ -241,7 +247,14 @@ impl<'a> Drafting<'a> {
         (block <= self.terms.focus.until && block != Height::MAX).then_some((kind, block))
     }
 
-    /// One posting for each asset and edge, however many legs it has.
+    /// How many edges come before `block`, which is above 0.
+    #[inline]
+    fn edges_before(&self, block: Height) -> usize {
+        let next = next_at(self.stakes, block - 1);
+        2 * next + usize::from(self.stakes.get(next).is_some_and(|stake| stake.from_block < block))
+    }
+
+    /// A posting of each kind for each asset and [stretch of blocks](Terms::stretch_end), however many legs and edges it has.
     fn draft_carried(&mut self) {
         if self.carried.is_empty() {
             return;
@@ -249,11 +262,17 @@ impl<'a> Drafting<'a> {
         let carried = std::mem::take(&mut self.carried).into_iter().sorted_unstable_by_key(|it| it.0).collect_vec();
         for same in carried.chunk_by(|a, b| a.0.0 == b.0.0) {
             let ((((token, item, _), mut edge), mut sum), mut rest) = (same[0], same[1..].iter().peekable());
-            while let Some((kind, effective)) = self.edge(edge) {
-                if !sum.amount.is_zero() || sum.count != 0 {
-                    self.drafts.push(token, item, Posting { kind, effective, ..sum });
+            while let Some((_, block)) = self.edge(edge).filter(|_| !self.drafts.is_stopped) {
+                // The wallet has the same balance at each of these edges.
+                let end =
+                    self.edges_before(self.terms.stretch_end(block)).min(rest.peek().map_or(usize::MAX, |it| it.0.1));
+                for first in (edge..end).take(2).filter(|_| !sum.amount.is_zero() || sum.count != 0) {
+                    let ((kind, effective), times) =
+                        (self.edge(first).expect("it is wanted"), (end - first).div_ceil(2));
+                    let (amount, count) = (sum.amount.times(times as u32), sum.count * times as i64);
+                    self.drafts.push(token, item, Posting { kind, effective, amount, count, ..sum });
                 }
-                edge += 1;
+                edge = end;
                 rest.next_if(|it| it.0.1 == edge).inspect(|more| sum.add(&more.1));
             }
         }

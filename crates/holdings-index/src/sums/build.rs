@@ -3,11 +3,13 @@
 //! To find a few thousand wallets in a run costs nearly as much as to find all. So a job reads as many as the node can hold, and
 //! only then shares out the work among its cores.
 
-use super::job::{JobError, Outcome, checked_file, least_room};
-use super::legs::{Legs, Load, MOST_READS_AT_ONCE, READS_AT_ONCE, events_in};
-use super::{Sums, divide, postings};
+use super::job::{JobError, LARGE_JOBS, Outcome, SMALL_JOBS, checked_file};
+use super::legs::{LEG_BYTES, Legs, Load, MOST_READS_AT_ONCE, READS_AT_ONCE, events_in};
+use super::sizing::FILE_GROWTH;
+use super::{Config, Sums, divide, postings};
 use crate::HoldingsError;
 use crate::definition::Definition;
+use admission::Permit;
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -15,7 +17,7 @@ use ledger::sums::{Member, Piece, Region, SumsChange};
 use ledger::{File, Grant, View};
 use std::sync::Arc;
 use store::blocking;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// The most rows of several members that one job takes.
@@ -32,9 +34,9 @@ const FINEST: usize = 4;
 /// The member of each of a job's pieces.
 type Owners = Arc<[(Arc<Definition>, Arc<Member>)]>;
 
-enum Read<'a> {
-    /// With how many legs each wallet has, and the turn of a large job.
-    Whole(Legs, Vec<(Address, u64)>, Option<SemaphorePermit<'a>>),
+enum Read {
+    /// With how many legs each wallet has, and the memory of a large job.
+    Whole(Legs, Vec<(Address, u64)>, Option<Permit>),
     /// With its wallets.
     TooLarge(Vec<Address>, Load),
 }
@@ -64,25 +66,33 @@ impl Sums {
             let (legs, counts) = legs.scan((&*self.files.store, view), definitions).await?;
             Read::Whole(legs, counts, None)
         } else {
-            self.read_index(view, legs, &owners).boxed().await?
+            self.read_index(view, legs, (&pieces, &owners)).boxed().await?
         };
         if events >= self.config.scanned_events {
             let (seconds, fits) = (began.elapsed().as_secs_f32(), matches!(read, Read::Whole(..)));
             tracing::debug!(lease = grant.lease().epoch.0, ?family, %span, rows, fits, seconds, "a job has read its legs");
         }
         match read {
-            Read::Whole(legs, counts, _turn) => match self.set_apart(view, &pieces, counts, events).await {
-                Some(change) => Ok(Outcome::Change(change)),
-                None => self.write_files(view, (pieces, owners), legs, grant).boxed().await.map(Outcome::Files),
-            },
+            Read::Whole(legs, counts, memory) => {
+                let bytes = counts.iter().map(|it| it.1 as usize * LEG_BYTES).sum::<usize>();
+                if let Some(change) = self.set_apart(view, &pieces, counts, events).await {
+                    return Ok(Outcome::Change(change));
+                }
+                let _memory = match memory {
+                    Some(memory) => memory,
+                    None => self.config.memory.reserve(SMALL_JOBS, FILE_GROWTH * bytes).await,
+                };
+                self.write_files(view, (pieces, owners), legs, grant).boxed().await.map(Outcome::Files)
+            }
             Read::TooLarge(wallets, load) => {
                 if let Some(change) = self.set_apart(view, &pieces, load.legs(&wallets), events).await {
                     return Ok(Outcome::Change(change));
                 }
                 let (view, size) = (view.clone(), (load.foreseen() as u64, self.room_for_legs(&owners) as u64));
+                let config = self.config.clone();
                 let parts = blocking(move || {
                     let weights = pieces.into_iter().zip(load.weights(&wallets, &owners)).collect_vec();
-                    divide::by_cost(&view, family, &weights, size, load.is_mostly_apart())
+                    divide::by_cost((&view, &config), family, &weights, size, load.is_mostly_apart())
                 });
                 Ok(Outcome::Parts(parts.await))
             }
@@ -90,10 +100,17 @@ impl Sums {
     }
 
     /// A job that seems too large has its other wallets surveyed, and is divided only if it is. So its parts mostly fit at once.
-    async fn read_index(&self, view: &View, mut legs: Legs, owners: &Owners) -> Result<Read<'_>, HoldingsError> {
+    async fn read_index(
+        &self,
+        view: &View,
+        mut legs: Legs,
+        (pieces, owners): (&[Piece], &Owners),
+    ) -> Result<Read, HoldingsError> {
         let (span, all, index) = (legs.span(), owners.clone(), (&*self.accounts, view));
         let (wallets, mut load) = blocking(move || Load::new(&all, span)).await;
         let (room, half) = (self.room_for_legs(owners), self.config.file_bytes / 2);
+        let giant_file = if let [only] = *pieces { self.config.giant_file_bytes(view, only) } else { 0 };
+        let (memory, needed) = (&self.config.memory, self.config.large_job_bytes(room, giant_file));
         let (can_divide, mut is_surveyed, mut turn) = (span.len() > 1 || owners.len() > 1, false, None);
         let foreseen =
             |load: &Load, is_surveyed: bool| if is_surveyed || load.read() >= half { load.foreseen() } else { 0 };
@@ -110,7 +127,7 @@ impl Sums {
             if is_surveyed && (was_refused || load.foreseen() > most(&load)) {
                 return Ok(Read::TooLarge(wallets, load));
             } else if turn.is_none() && needs_turn(foreseen(&load, is_surveyed)) {
-                turn = self.large_jobs.acquire().await.ok();
+                turn = Some(memory.reserve(LARGE_JOBS, needed).await);
             }
             if done == wallets.len() {
                 return Ok(Read::Whole(legs, load.legs(&wallets), turn));
@@ -119,7 +136,7 @@ impl Sums {
             let end = wallets.len().min(if is_sample { SAMPLED_WALLETS.max(done * SAMPLE_GROWTH) } else { usize::MAX });
             let (known, bytes) = if is_surveyed { (wallets.len(), load.foreseen()) } else { (done, load.read()) };
             let step = (half * known / bytes.max(1)).min((end - done).div_ceil(READS_AT_ONCE));
-            // Nothing large is fetched without a turn.
+            // Nothing large is fetched before its memory is reserved.
             let limit = if turn.is_some() || is_surveyed { room * 3 } else { self.config.file_bytes / 2 * 3 };
             let most_bytes = if can_divide { limit as u64 } else { u64::MAX };
             let at_once = if turn.is_some() { room / self.config.file_bytes } else { 0 };
@@ -134,7 +151,7 @@ impl Sums {
                 legs.add(&wallets, part);
                 let foreseen = foreseen(&load, is_surveyed);
                 if turn.is_none() && needs_turn(foreseen) {
-                    turn = self.large_jobs.try_acquire().ok();
+                    turn = memory.try_reserve(LARGE_JOBS, needed);
                 }
                 // The reads under way are dropped: left standing, they could hold up the jobs whose turn it is.
                 if (can_divide && foreseen > most(&load)) || (turn.is_none() && needs_turn(foreseen)) {
@@ -145,8 +162,7 @@ impl Sums {
     }
 
     fn room_for_legs(&self, owners: &Owners) -> usize {
-        let (usual, rows) = (self.config.job_bytes, if let [(_, only)] = &owners[..] { only.rows } else { 0 });
-        divide::room_for_one(usual as u64, rows.into()) as usize
+        self.config.legs_bytes(if let [(_, only)] = &owners[..] { only.rows.into() } else { 0 })
     }
 
     async fn set_apart(
@@ -161,7 +177,7 @@ impl Sums {
             .await
     }
 
-    /// Makes a file on each core, and stores it while the next is made.
+    /// Makes a file on each thread, and stores it while the next is made.
     async fn write_files(
         &self,
         view: &View,
@@ -169,15 +185,18 @@ impl Sums {
         legs: Legs,
         grant: &Grant,
     ) -> Result<Vec<(Vec<Piece>, File)>, JobError> {
-        let (most, leaf_legs, cores) = (self.config.file_bytes, self.config.leaf_legs, runtime::cores());
+        let (most, leaf_legs, cores) = (self.config.file_bytes, self.config.leaf_legs, self.config.threads);
         let work = Arc::new(Work { view: view.clone(), pieces, owners, legs, leaf_legs });
-        let whole = work.clone();
-        let files = blocking(move || whole.files(most, cores)).await;
+        let (whole, config) = (work.clone(), self.config.clone());
+        let files = blocking(move || whole.files(&config)).await;
         let threads = &Semaphore::new(cores);
         let write = |pieces: Vec<Piece>| {
             let (work, own) = (work.clone(), pieces.clone());
-            let shares =
-                if let [only] = pieces[..] { (least_room(view, only) / (2 * most)).clamp(1, cores) } else { 1 };
+            let shares = if let [only] = pieces[..] {
+                (self.config.giant_file_bytes(view, only) / (2 * most)).clamp(1, cores)
+            } else {
+                1
+            };
             async move {
                 let turn = threads.acquire_many(shares as u32).await;
                 let bytes = blocking(move || work.file(&own)).await?;
@@ -200,12 +219,15 @@ struct Work {
 }
 
 impl Work {
-    /// The pieces of each file, which has `most` bytes or fewer.
-    fn files(&self, most: usize, cores: usize) -> Vec<Vec<Piece>> {
+    /// The pieces of each file, which has about [`Config::file_bytes`] or fewer.
+    fn files(&self, config: &Config) -> Vec<Vec<Piece>> {
+        let (most, cores) = (config.file_bytes, config.threads);
         let bytes = self.owners.iter().map(|(definition, member)| self.legs.bytes_of(definition, &member.apart));
         let weights = self.pieces.iter().copied().zip(bytes).collect_vec();
         let usual = (weights.iter().map(|it| it.1).sum::<u64>() as usize / cores).clamp(most / FINEST, most);
-        divide::into_files(&self.view, &weights, usual as u64, |it| usual.max(least_room(&self.view, it)) as u64)
+        divide::into_files(&self.view, &weights, usual as u64, |it| {
+            usual.max(config.giant_file_bytes(&self.view, it)) as u64
+        })
     }
 
     fn file(&self, pieces: &[Piece]) -> Result<bytes::Bytes, JobError> {

@@ -1,5 +1,6 @@
 //! Cuts a job into smaller ones, or into files. Pure CPU.
 
+use super::Config;
 use super::legs::events_in;
 use accounts::Family;
 use corvid::Span;
@@ -9,16 +10,6 @@ use ledger::sums::Piece;
 
 /// To seek one wallet in a run costs about as much as a pass over so many of its legs.
 const LEGS_PER_SEEK: u64 = 512;
-
-/// Every part by block of one member would seek all its wallets again. So its job may hold this much for each row, up to so many
-/// times as much as others.
-const BYTES_PER_ROW: u64 = 1024;
-const GIANT_TIMES: u64 = 4;
-
-/// The bytes of legs that the job of one member may hold, where others hold the `usual`.
-pub fn room_for_one(usual: u64, rows: u64) -> u64 {
-    (rows * BYTES_PER_ROW).clamp(usual, GIANT_TIMES * usual)
-}
 
 pub fn rows_of(view: &State, pieces: &[Piece]) -> u64 {
     pieces.iter().map(|(member, _)| u64::from(view.sums.members[member].rows)).sum()
@@ -30,7 +21,7 @@ pub fn rows_of(view: &State, pieces: &[Piece]) -> u64 {
 /// Each part passes over the runs that have any of its blocks, or seeks its wallets there. So a backfill's first runs, which are
 /// many, call for parts by block, and a few merged ones for parts by member. But those would each read the wallets that are apart.
 pub fn by_cost(
-    view: &State,
+    (view, config): (&State, &Config),
     family: Family,
     weights: &[(Piece, u64)],
     (bytes, room): (u64, u64),
@@ -50,7 +41,7 @@ pub fn by_cost(
         let shares = weights.iter().map(|&((member, _), bytes)| ((member, span), bytes / spans.len() as u64));
         match groups(&spans) {
             1 => vec![shares.map(|it| it.0).collect()],
-            _ => into_files(view, &shares.collect_vec(), room, |it| room_for_one(room, rows_of(view, &[it]))),
+            _ => into_files(view, &shares.collect_vec(), room, |it| config.legs_bytes(rows_of(view, &[it])) as u64),
         }
     };
     let parts = spans.iter().flat_map(parts_in).collect_vec();

@@ -3,6 +3,7 @@
 use super::legs::LEG_BYTES;
 use super::measure::Measure;
 use super::members::name_of;
+use super::sizing::FILE_GROWTH;
 use super::tree::{Header, Shape, TreeWriter};
 use super::{Sums, divide, file};
 use crate::HoldingsError;
@@ -17,13 +18,13 @@ use ledger::{Command, Contracts, File, Grant, LedgerError, Refusal, State, View,
 use std::{ops::Range, sync::Arc};
 use store::{Priority, Unpublished, blocking};
 
-/// Each piece goes through all of its member's wallets, and costs each question a read. So that of a giant may have this much
-/// for each row.
-const BYTES_PER_ROW: usize = 64;
-
 /// Two trees are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;
 const READS_AT_ONCE: usize = 8;
+
+/// Jobs that make one file's worth take turns for memory with those that make more.
+pub const SMALL_JOBS: &str = "small sums";
+pub const LARGE_JOBS: &str = "large sums";
 
 #[derive(Debug, thiserror::Error)]
 pub enum JobError {
@@ -65,7 +66,7 @@ impl Sums {
     /// The bytes of legs or of trees that one of a job's files may have.
     pub(super) fn room_for(&self, view: &State, job: &Region) -> usize {
         let only = job.is_of_one().then(|| view.sums.pieces(job)).and_then(|pieces| pieces.first().copied());
-        self.config.file_bytes.max(only.map_or(0, |piece| least_room(view, piece)))
+        self.config.file_bytes.max(only.map_or(0, |piece| self.config.giant_file_bytes(view, piece)))
     }
 
     pub(super) async fn write(self: &Arc<Self>, job: JobId, grant: &Grant) -> Result<(), JobError> {
@@ -135,6 +136,11 @@ impl Sums {
         if parts.len() > 1 {
             return Ok(Outcome::Parts(parts));
         }
+        let _memory = self
+            .config
+            .memory
+            .reserve(SMALL_JOBS, FILE_GROWTH * weights.iter().map(|it| it.1 as usize).sum::<usize>())
+            .await;
         let reads = inputs.iter().map(|(file, trees)| self.read_trees(file, trees).boxed()).collect_vec();
         let mut trees = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().boxed().await?;
         let (pieces, leaf_legs) = (view.sums.pieces(region), self.config.leaf_legs);
@@ -174,10 +180,6 @@ impl Sums {
         }
         Ok(found)
     }
-}
-
-pub fn least_room(view: &State, (member, _): Piece) -> usize {
-    view.sums.members[&member].rows as usize * BYTES_PER_ROW
 }
 
 pub fn checked_file(trees: Vec<Tree>, contracts: &Contracts) -> Result<Bytes, JobError> {

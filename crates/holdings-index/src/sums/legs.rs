@@ -101,7 +101,7 @@ impl Legs {
     }
 
     /// Reads wallets from the index: those at `places`, about `step` in each of so many reads `at_once`. No wallet gives many more than `most_legs` in a run.
-    /// A read of over `most_bytes` may give `None`.
+    /// Past `most_bytes` in all, a read may give `None`.
     pub fn read<'a>(
         &self,
         (accounts, view): (&'a accounts::Reader, &'a View),
@@ -111,10 +111,11 @@ impl Legs {
     ) -> BoxStream<'a, Result<Option<Part>, HoldingsError>> {
         let (family, want) = (self.family, Want { detail: Detail::Legs { at_least: most_legs }, ..self.want.clone() });
         let (end, step) = (places.end, step.clamp(*WALLETS_PER_READ.start(), *WALLETS_PER_READ.end()));
+        let quota = Arc::new(accounts::quota::up_to(most_bytes));
         let read = move |start: usize| {
-            let (some, want) = (&wallets[start..end.min(start + step)], want.clone());
+            let (some, want, quota) = (&wallets[start..end.min(start + step)], want.clone(), quota.clone());
             let part = async move {
-                let found = match accounts.read_in_background(view, family, some, want, most_bytes).await {
+                let found = match accounts.read_in_background(view, family, some, want, &*quota).await {
                     Err(ReadError::TooLarge(_)) => return Ok(None),
                     found => found?,
                 };

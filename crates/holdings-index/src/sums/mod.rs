@@ -16,6 +16,7 @@ mod members;
 mod plan;
 mod postings;
 mod read;
+mod sizing;
 mod tree;
 mod upkeep;
 
@@ -24,16 +25,20 @@ pub(crate) use plan::FEW_RUNS;
 pub use read::{Size, Stored, lacking};
 
 use crate::cache::Definitions;
+use admission::JobMemory;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{Remote, Store};
-use tokio::sync::Semaphore;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Whether this node builds sums. The work is shared out among the workers, so each of those must.
     pub builds: bool,
+    /// The cores that its jobs compute on.
+    pub threads: usize,
+    /// What its jobs share with the node's others.
+    pub memory: JobMemory,
     pub cache_bytes: u64,
     /// How long a file may have copies only on nodes that are down before it is made again.
     pub stranded: Duration,
@@ -43,7 +48,7 @@ pub struct Config {
     pub least_replaced_rows: u64,
     /// The legs or trees that go into one file, as they are stored. Making it takes about eight times as much memory.
     pub file_bytes: usize,
-    /// The legs that a large job holds. It makes its files on all cores.
+    /// The legs that a large job holds.
     pub job_bytes: usize,
     /// About how many legs a leaf has.
     pub leaf_legs: usize,
@@ -55,14 +60,23 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
+        Self::of_workers(runtime::cores())
+    }
+}
+
+impl Config {
+    /// The settings of a node that gives so many cores to ingest.
+    pub fn of_workers(workers: usize) -> Self {
         Self {
             builds: true,
+            threads: workers.max(1),
+            memory: JobMemory::of_workers(workers),
             cache_bytes: 192 << 20,
             stranded: ledger::STRANDED,
             small_fund_rows: 16,
             least_replaced_rows: 100_000,
             file_bytes: 32 << 20,
-            job_bytes: runtime::cores().clamp(2, 32) * (32 << 20),
+            job_bytes: workers.clamp(2, 32) * (32 << 20),
             leaf_legs: 4096,
             scanned_events: 1 << 18,
             least_copied_legs: 1 << 14,
@@ -78,8 +92,6 @@ pub struct Sums {
     definitions: Definitions,
     wanted: Mutex<members::Wanted>,
     sharing: Mutex<members::Sharing>,
-    /// The turns of jobs that have more legs than one file takes. One reads while the other computes.
-    large_jobs: Semaphore,
 }
 
 impl Sums {
@@ -92,15 +104,15 @@ impl Sums {
     ) -> Arc<Self> {
         let files = files::Files::new(remote.clone(), store, config.cache_bytes / 4 * 3);
         let (definitions, (wanted, sharing)) = (Definitions::new(config.cache_bytes / 4), Default::default());
-        let large_jobs = Semaphore::new(2);
-        let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing, large_jobs });
+        let sums = Arc::new(Self { config, remote, accounts, files, definitions, wanted, sharing });
         let this = sums.clone();
         routes.handle_question(move |read: read::Read| {
             let this = this.clone();
             async move { this.serve(read).await }
         });
         if sums.config.builds {
-            tokio::spawn(sums.clone().keep_up());
+            let this = sums.clone();
+            net::supervisor::spawn_restarting("funds' sums", move || this.clone().keep_up());
         }
         sums
     }

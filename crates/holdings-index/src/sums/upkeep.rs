@@ -22,6 +22,9 @@ const REST_FACTOR: u32 = 30;
 /// For how long a job is left to one worker, before the next may take it too.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A node runs so many more jobs than it has threads, since they also wait for stores and for the ledger.
+const SPARE_JOBS: usize = 2;
+
 impl Sums {
     pub(super) async fn keep_up(self: Arc<Self>) {
         while self.remote.ledger.vitals().incarnation().0 == 0 {
@@ -142,7 +145,7 @@ impl jobs::Worker for Worker {
 
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
         let held: usize = running.iter().map(|it| it.1).sum();
-        running.is_empty() || held + job.1 <= self.0.config.file_bytes * runtime::cores()
+        running.is_empty() || held + job.1 <= self.0.config.file_bytes * (self.0.config.threads + SPARE_JOBS)
     }
 
     async fn perform(&self, (job, _): Self::Job) -> Result<(), JobError> {

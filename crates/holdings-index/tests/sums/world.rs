@@ -28,6 +28,8 @@ pub struct Watched {
     pub altered: Mutex<BTreeMap<FileId, Bytes>>,
     /// Files of sums wait to be written while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
+    /// All files wait to be read while a test holds this for writing.
+    pub reading: tokio::sync::RwLock<()>,
 }
 
 #[async_trait]
@@ -41,6 +43,7 @@ impl Store for Watched {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        drop(self.reading.read().await);
         *self.read.lock().entry(file.id).or_default() += range.end - range.start;
         let altered = self.altered.lock().get(&file.id).cloned();
         match altered {
@@ -80,8 +83,9 @@ impl World {
         }
         let ledger = ledgers[0].clone();
         ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
-        let (read, written, altered, gate) = Default::default();
-        let store = Arc::new(Watched { memory: MemoryStore::new(ledger.clone()), read, written, altered, gate });
+        let (read, written, altered, gate, reading) = Default::default();
+        let store =
+            Arc::new(Watched { memory: MemoryStore::new(ledger.clone()), read, written, altered, gate, reading });
         let (credentials, silence, mut nodes) =
             (net::testing::credentials(), [Duration::from_secs(3600); 2], Vec::new());
         for (ledger, (listener, roles)) in ledgers.into_iter().zip(listeners) {

@@ -1,5 +1,7 @@
 //! What only a backfill in progress or a large cluster brings: holes, and nodes that fall silent.
 
+#![allow(clippy::disallowed_methods)]
+
 use crate::naive::{self, Naive};
 use crate::world::HISTORY;
 use crate::{FUNDS, Trial, check_undecoded, holdings_of, ready};

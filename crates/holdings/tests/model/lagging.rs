@@ -1,5 +1,7 @@
 //! A node whose view of the ledger is behind, as a mirror's is.
 
+#![allow(clippy::disallowed_methods)]
+
 use async_trait::async_trait;
 use ledger::{Command, Ledger, LedgerError, LocalLedger, Outcome, Revision, View, Vitals};
 use rand::{Rng, SeedableRng, rngs::StdRng};

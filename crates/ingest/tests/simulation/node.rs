@@ -69,7 +69,12 @@ impl Node {
             paused: Mutex::default(),
             tasks: Mutex::default(),
         });
-        let accounts = accounts::Upkeep::new(crate::index::config(), node.clone(), node.clone());
+        let accounts = accounts::Upkeep::new(
+            admission::JobMemory::of_workers(1),
+            crate::index::config(),
+            node.clone(),
+            node.clone(),
+        );
         let ingest = Ingest::new(Parts {
             locator: None,
             accounts: Some(accounts.clone()),
