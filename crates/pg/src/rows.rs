@@ -148,7 +148,7 @@ impl Rows {
             let (rows, columns, layout, zone) = (batch.num_rows(), columns.clone(), layout.clone(), zone.clone());
             let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout, &zone, is_first)?)) };
             is_first &= rows == 0;
-            async move { if rows <= INLINE_ROWS { work.await } else { tokio::spawn(work).await? } }
+            async move { if rows <= INLINE_ROWS { work.await } else { admission::spawn(work).caught().await? } }
         });
         let mut encoded = encoded.try_buffered(BATCHES_AHEAD).boxed();
         while let Some((rows, messages)) = encoded.try_next().await? {

@@ -76,9 +76,10 @@ pub async fn serve(
     let runtime = builder.worker_threads(threads).thread_name("postgres").thread_stack_size(STACK_BYTES).enable_all();
     let (runtime, listener) = (runtime.build()?, listener.into_std()?);
     let (_running, stopped) = oneshot::channel::<()>();
-    let accepting = runtime.spawn(server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4), open));
+    let accepting =
+        admission::spawn_on(runtime.handle(), server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4), open));
     std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
-    accepting.await??;
+    accepting.caught().await??;
     std::future::pending().await
 }
 
@@ -170,6 +171,7 @@ impl Server {
                     }
                     let (handshake, displaced) = oneshot::channel();
                     handshakes.push_back(handshake);
+                    #[expect(clippy::disallowed_methods, reason = "it is the connection, whose number is limited")]
                     tokio::spawn(self.clone().attend(socket, displaced, open.clone()));
                 }
                 Err(error) => {
@@ -285,7 +287,7 @@ impl Server {
 
     pub async fn confirmed_view(&self) -> Result<ledger::View> {
         let ledger = self.ledger.clone();
-        let view = self.home.spawn(async move { ledger.confirmed_view().await }).await??;
+        let view = admission::spawn_on(&self.home, async move { ledger.confirmed_view().await }).caught().await??;
         let early = || query::QueryError::Unavailable("this node has not reached the ledger yet".into()).into();
         view.chain.map(|_| view).ok_or_else(early)
     }

@@ -214,7 +214,7 @@ fn gone(why: &str) -> Error {
 
 async fn pin(backend: &Backend, ask: Ask) -> Result<Snapshot> {
     let (engine, ask) = (backend.server.engine.clone(), Ask { reader: Some(backend.token_hash()), ..ask });
-    let pinned = backend.server.home.spawn(async move { engine.pin(ask).await }).await?;
+    let pinned = admission::spawn_on(&backend.server.home, async move { engine.pin(ask).await }).caught().await?;
     // A revoked user learns nothing from why a bound was refused.
     backend.user(&backend.server.ledger.view())?;
     Ok(pinned?)

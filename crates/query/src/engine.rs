@@ -167,6 +167,7 @@ impl Engine {
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let disk = Disk::new(&config.dir, config.spill_bytes, config.spill_waits.clone());
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
+        #[expect(clippy::disallowed_methods, reason = "it ends with the engine")]
         quick.threads.handle.spawn(Disk::keep_opening(Arc::downgrade(&disk)));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);

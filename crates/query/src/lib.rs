@@ -4,6 +4,8 @@
 //! that plans statements with the crate [`sql`], reads `tables`, runs the plan here (`exec`) or where its data is
 //! (`distributed`), and gives an [`Answer`] to `render`. `memory` has the limit that all queries share.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod at;
 mod bound;
 mod distributed;

@@ -1,5 +1,7 @@
 //! One node: its wiring, its HTTP interface and the console.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod abi_repair;
 mod archive_watch;
 mod disks;

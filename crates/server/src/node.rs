@@ -2,6 +2,7 @@
 
 use crate::http::{Admission, export::Spool};
 use crate::sql_holdings::SqlHoldings;
+use admission::WORKER_BYTES;
 use anyhow::{Result, ensure};
 use archive::Archive;
 use consensus::Consensus;
@@ -31,8 +32,7 @@ const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
 /// that the node cannot even refuse slows the refusals, and not the answers. See journal/admission.md.
 const HTTP_NICENESS: i32 = 4;
 
-/// The memory that docs/deployment.md allows: this for each worker core, and so many times one user's share.
-const WORKER_BYTES: usize = 1 << 30;
+/// docs/deployment.md allows [`WORKER_BYTES`] for each worker core, and so many times one user's share.
 const SHARES_ALLOWED: usize = 4;
 
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -140,19 +140,21 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
 
     if config.info().roles.query {
         let node = node.clone();
-        tokio::spawn(supervisor::restarting("sign-in", move || crate::sign_in::renewal::run(node.clone())));
+        supervisor::spawn_restarting("sign-in", move || crate::sign_in::renewal::run(node.clone()));
     }
     let service = crate::http::Service::new(node.clone(), config.info().roles.query);
     let closer = Closer::default();
-    let http =
-        clients.spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?, closer.open()));
+    let http = admission::spawn_on(
+        clients,
+        crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?, closer.open()),
+    );
     let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?, closer.open());
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;
         crate::abi_repair::run(&*node.ledger).await
     };
     tokio::select! {
-        Err(error) = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => Err(error),
+        Err(error) = async { tokio::try_join!(async { http.caught().await? }, postgres, prepared) } => Err(error),
         never = crate::stopping::stop_on_sigterm(&node.ledger, closer) => never,
         never = report_version(&node.ledger) => never,
         refused = crate::archive_watch::watch(&node.archive, &node.ledger, config.info().roles.ledger) => refused,
@@ -220,17 +222,18 @@ fn start(
     let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
     let mut gauge = crate::gauge::Kernel("/".into());
     let free = admission::Gauge::read(&mut gauge).map_or(0, |usage| usage.free / config.nodes_on_host());
+    let sums = holdings::SumsConfig { builds: roles.worker, ..holdings::SumsConfig::of_workers(workers) };
     let ingest_config = ingest::Config {
         sources,
         signers: setup::rpc_urls(&config.signers)?,
         workers,
         spare_bytes: free.saturating_sub(allowed) as u64,
+        job_memory: Some(sums.memory.clone()),
         watch_checkpoints: roles.ledger,
         range_blocks: config.segment_blocks,
         ..Default::default()
     };
 
-    let sums = holdings::SumsConfig { builds: roles.worker, ..Default::default() };
     let holdings_config = holdings::Config { sums, whole_bytes: engine_config.memory_bytes, ..Default::default() };
     let mut reading = accounts::ReadConfig::default();
     reading.least_table_cost = config.least_table_cost.unwrap_or(reading.least_table_cost);
@@ -260,7 +263,7 @@ fn start(
         Arc::new(workpapers::Workpapers::new(ledger.clone(), store.clone(), crate::sql_breaks::closed_periods));
     if roles.query {
         let (workpapers, archive) = (workpapers.clone(), archive.clone());
-        tokio::spawn(supervisor::restarting("workpapers", move || workpapers.clone().follow(archive.clone())));
+        supervisor::spawn_restarting("workpapers", move || workpapers.clone().follow(archive.clone()));
     }
     engine_config.breaks = Some(crate::sql_breaks::source(workpapers.clone()));
     (engine_config.locator, engine_config.accounts) = (Some(locator), Some(accounts));
@@ -276,7 +279,7 @@ fn start(
     let log_config = query_log::Config::new(config.query_log_dir(), archive.clone());
     let query_log = QueryLog::open(log_config, ledger.clone(), peers.clone(), routes)?;
     let (maintained, old_pieces) = (query_log.clone(), store.clone());
-    tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain(old_pieces.clone())));
+    supervisor::spawn_restarting("query log", move || maintained.clone().maintain(old_pieces.clone()));
     Ok(Node {
         workpapers,
         ledger,

@@ -24,14 +24,15 @@ pub fn source(workpapers: Arc<Workpapers>) -> BreaksSource {
             let too_many = || Error::Limit(format!("the breaks take over {} MiB: {advice}", MAX_BYTES >> 20));
             fitting.collect::<Option<_>>().ok_or_else(too_many)
         };
-        let task = runtime.spawn(async move { workpapers.read(&view, &user, read).await });
-        task.map(|outcome| match outcome {
-            Ok(Ok(rows)) => Ok(rows),
-            Ok(Err(Error::Limit(why))) => Err(QueryError::Limit(why)),
-            Ok(Err(error)) => Err(QueryError::Unavailable(error.to_string())),
-            Err(error) => Err(QueryError::Unavailable(error.to_string())),
-        })
-        .boxed()
+        let task = admission::spawn_on(&runtime, async move { workpapers.read(&view, &user, read).await });
+        task.caught()
+            .map(|outcome| match outcome {
+                Ok(Ok(rows)) => Ok(rows),
+                Ok(Err(Error::Limit(why))) => Err(QueryError::Limit(why)),
+                Ok(Err(error)) => Err(QueryError::Unavailable(error.to_string())),
+                Err(error) => Err(QueryError::Unavailable(error.to_string())),
+            })
+            .boxed()
     })
 }
 

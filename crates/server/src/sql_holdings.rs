@@ -44,8 +44,9 @@ impl HoldingsSource for SqlHoldings {
             Owner::Fund(fund) => Subject::Fund(fund),
             Owner::Wallet(wallet) => Subject::Wallet(wallet),
         };
-        let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list, memory)).try_flatten();
-        parts.map_err(classify).boxed()
+        let mut parts =
+            stream::once(parts(self.0.clone(), as_of(&bound), subject, list, memory.clone())).try_flatten().boxed();
+        stream::poll_fn(move |context| memory.enter(|| parts.poll_next_unpin(context))).map_err(classify).boxed()
     }
 }
 

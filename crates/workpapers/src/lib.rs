@@ -3,6 +3,8 @@
 //! It is a sequence of [entries](entry), which are only ever added. [`Registers`] is what they add up to, and decides which
 //! may come next, with no I/O. [`Workpapers`] keeps them in files of the store, under the ledger's head.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod entry;
 mod fate;
 mod holes;

@@ -16,6 +16,24 @@ struct Parsed {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_lists_is_refused_and_leaves_the_others_their_answers() -> Result<()> {
+    let (_, most_files) = getrlimit(RLIMIT_NOFILE)?;
+    setrlimit(RLIMIT_NOFILE, most_files, most_files)?;
+    let world = World::certified(SMALL_CHAIN).await?;
+    let rows: String = (1..=20_000).map(|nth| format!("fund {nth},0x{nth:040x}\n")).collect();
+    world.client().upload("/v1/funds", &[], format!("fund,wallet\n{rows}").into()).await?.ok()?;
+    let (ann, bob) = (world.client().add_analyst("ann").await?, world.client().add_analyst("bob").await?);
+    let (http, url) = (reqwest::Client::builder().no_proxy().build()?, format!("{}/v1/funds", world.client().url()));
+    let ask = async |_| http.get(&url).bearer_auth(&ann).send().await?.text().await;
+    let mut replies = futures::stream::iter(0..3000).map(ask).buffer_unordered(400);
+    while !replies.next().await.expect("none was refused")?.contains("this node is busy") {}
+    let bob = world.client().with_token(&bob);
+    let (list, _) = tokio::join!(bob.get("/v1/funds", &[]), replies.take(400).count());
+    assert!(list?.ok()?["funds"].as_array().unwrap().len() >= 20_000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_analyst_can_take_a_node_with_few_descriptors_from_the_others() -> Result<()> {
     let (_, most_files) = getrlimit(RLIMIT_NOFILE)?;
     setrlimit(RLIMIT_NOFILE, most_files, most_files)?;

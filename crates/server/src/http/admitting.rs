@@ -1,4 +1,4 @@
-//! Admits requests: who may have one more open, when a question gets its turn, and what its answer is charged.
+//! Admits requests: who may have one more open, when each gets its turn, and what its answer is charged.
 //!
 //! A refusal for load is made from this node's own view of the ledger, before the body is read or any other node is
 //! asked. The turn is taken later, by [`Caller`], so that none is held while an upload or an election is waited for.
@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::task::JoinSet;
 
 /// Questions of one kind that may run at once for each core, however long they take and however short.
 const TURNS: (usize, usize) = (4, 64);
@@ -36,6 +35,10 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const READING_TURNS: (usize, usize) = (1, 4);
 const READING_CROWD: usize = 64;
 const READING_PATIENCE: Duration = Duration::from_secs(60);
+/// A list or a status takes a core all the while too, but not for long.
+const LISTING_TURNS: (usize, usize) = (1, 4);
+/// A change mostly waits for the ledger.
+const CHANGING_TURNS: (usize, usize) = (16, 64);
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
 const STREAM_BYTES: usize = 8 << 20;
 /// A larger reply costs more to send than a few refusals do.
@@ -52,16 +55,23 @@ pub struct Admission {
     reports: Turns,
     state: Turns,
     breaks: Turns,
-    bodies: Turns,
-    admins_bodies: Turns,
+    analysts: Others,
+    admins: Others,
     requests: Budget,
+}
+
+/// The turns of one role's requests that are no questions. So those are never refused for the load of questions.
+struct Others {
+    reads: Turns,
+    changes: Turns,
+    bodies: Turns,
 }
 
 enum Kind<'a> {
     Question(&'a Turns),
     /// The engine has its own turns, and ends its own statements.
     Sql,
-    /// Status and administration are never refused for the load of questions.
+    /// Any route that is not named here.
     Other,
 }
 
@@ -80,6 +90,8 @@ impl Admission {
         let turns = |what| Turns::new(what, limits(TURNS, CROWD, PATIENCE));
         let brief = |what| Turns::new(what, Limits { is_brief: true, ..limits(TURNS, CROWD, PATIENCE) });
         let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
+        let listing = |turns| Turns::new("requests for lists and the status", limits(turns, READING_CROWD, PATIENCE));
+        let changing = || Turns::new("changes", limits(CHANGING_TURNS, READING_CROWD, READING_PATIENCE));
         Self {
             funds: brief("questions about funds"),
             new_funds: turns("questions about large funds that are still being summed"),
@@ -88,9 +100,28 @@ impl Admission {
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
             breaks: turns("questions about breaks"),
-            bodies: reading("files and long statements"),
-            admins_bodies: reading("imports"),
+            analysts: Others {
+                reads: listing(LISTING_TURNS),
+                changes: changing(),
+                bodies: reading("files and long statements"),
+            },
+            // A backup takes minutes.
+            admins: Others { reads: listing(TURNS), changes: changing(), bodies: reading("imports") },
             requests: Budget::new("open requests", connections * 2 / 3),
+        }
+    }
+
+    fn others(&self, user: &User) -> &Others {
+        if user.role == Role::Admin { &self.admins } else { &self.analysts }
+    }
+
+    /// `None` for SQL.
+    fn turns<'a>(&'a self, kind: &Kind<'a>, method: &Method, user: &User) -> Option<&'a Turns> {
+        match kind {
+            Kind::Question(turns) => Some(turns),
+            Kind::Sql => None,
+            Kind::Other if method.is_safe() => Some(&self.others(user).reads),
+            Kind::Other => Some(&self.others(user).changes),
         }
     }
 
@@ -137,7 +168,7 @@ pub struct Pass {
     revision: Arc<OnceLock<Revision>>,
 }
 
-/// A question's place in its queue, until it asks for its turn. It is among the request's extensions too.
+/// A request's place in its queue, until it asks for its turn. It is among the request's extensions too.
 #[derive(Clone)]
 struct Place(Arc<Mutex<Option<Arrival>>>);
 
@@ -158,6 +189,11 @@ impl Pass {
 
     pub fn question_memory(&self) -> Option<Account> {
         self.admitted.lock().as_ref()?.memory.clone()
+    }
+
+    /// For a request that only waits from now on.
+    pub fn end_turn(&self) {
+        drop(self.admitted.lock().as_mut().map(|admitted| admitted.turn.take()));
     }
 
     /// Keeps the meter's charge until the reply has been made, or streamed.
@@ -192,32 +228,40 @@ pub fn check_queue<B>(
 ) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
-    let Some(User { name, .. }) = user.as_deref() else { return Ok(()) };
+    let Some(user @ User { name, .. }) = user.as_deref() else { return Ok(()) };
     connection.note_user(name);
-    let admitted = match node.admission.kind(&view, request.uri()) {
-        Kind::Question(_) | Kind::Sql if let Err(busy) = node.engine.memory(name).check_node() => Err(busy),
-        Kind::Question(turns) => turns.arrive(name).map(|arrival| {
+    let kind = node.admission.kind(&view, request.uri());
+    let admitted = match node.admission.turns(&kind, request.method(), user) {
+        _ if matches!(request.uri().path(), "/healthz" | "/readyz") => Ok(()),
+        _ if !matches!(kind, Kind::Other)
+            && let Err(busy) = node.engine.memory(name).check_node() =>
+        {
+            Err(busy)
+        }
+        Some(turns) => turns.arrive(name).map(|arrival| {
             request.extensions_mut().insert(Place(Arc::new(Some(arrival).into())));
         }),
-        Kind::Sql => node.engine.check_admission(name),
-        Kind::Other => Ok(()),
+        None => node.engine.check_admission(name),
     };
     admitted.inspect_err(|busy| turn_away(node, name, (request.method(), request.uri()), busy))
 }
 
-/// Waits for the question's turn, which lasts until its reply begins, or a large one has been sent.
+/// Waits for the request's turn, which lasts until its reply begins, or a large one has been sent.
 pub async fn take_turn(node: &Node, parts: &Parts, Caller { user, view }: &Caller) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
     pass.revision.get_or_init(|| view.revision);
     pass.admit(node, parts, user)?;
     parts.extensions.get::<Entry>().expect("it comes with the pass").confirm();
-    let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
+    let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
+    let Some(turns) = node.admission.turns(&kind, &parts.method, user) else { return Ok(()) };
     if pass.admitted.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
         drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));
         let _waiting = runtime::Activity::Turn.begin();
         let turn = turns.admit(&user.name).await?;
-        // An answer is charged once it is made, so none is begun while those before it fill the budget.
-        node.engine.memory(&user.name).try_hold(0)?;
+        if let Kind::Question(_) = kind {
+            // An answer is charged once it is made, so none is begun while those before it fill the budget.
+            node.engine.memory(&user.name).try_hold(0)?;
+        }
         pass.admitted.lock().as_mut().into_iter().zip([turn]).for_each(|(admitted, turn)| admitted.turn = Some(turn));
     }
     Ok(())
@@ -227,8 +271,8 @@ pub async fn take_turn(node: &Node, parts: &Parts, Caller { user, view }: &Calle
 pub fn turns_to_read(node: &Node, request: &Parts, sender: &User) -> Option<Turns> {
     match node.admission.kind(&node.ledger.view(), &request.uri) {
         Kind::Question(_) => None,
-        Kind::Other if sender.role == Role::Admin => Some(node.admission.admins_bodies.clone()),
-        Kind::Sql | Kind::Other => Some(node.admission.bodies.clone()),
+        Kind::Other => Some(node.admission.others(sender).bodies.clone()),
+        Kind::Sql => Some(node.admission.analysts.bodies.clone()),
     }
 }
 
@@ -246,6 +290,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         return ApiError::from(busy).into_response();
     }
     let memory = pass.question_memory();
+    let owner = memory.clone().or_else(|| user.as_ref().map(|user| node.engine.memory(&user.name)));
     let ended = async move {
         match memory {
             Some(memory) => memory.ended().await,
@@ -259,9 +304,14 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         }
     };
     parts.extensions.insert(pass.clone());
+    let handled = next.run(Request::from_parts(parts, body));
+    let handled = match owner {
+        Some(owner) => owner.own(handled).left_future(),
+        None => handled.right_future(),
+    };
     let mut response = tokio::select! {
         biased;
-        response = next.run(Request::from_parts(parts, body)) => response,
+        response = handled => response,
         error = revoked => ApiError::from(error).into_response(),
         busy = ended => ApiError::from(busy).into_response(),
     };
@@ -275,16 +325,15 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     };
     let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
-    let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
+    let owner = node.engine.memory(&user.name);
+    let unread = owner.hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
     // Much of a large reply's work is still to do. Were the next begun now, such replies would pile up behind the turns.
-    let turn = turn.filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES)).map(|turn| {
-        let mut keeper = JoinSet::new();
-        keeper.spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn)));
-        keeper
-    });
+    let turn = turn
+        .filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES))
+        .map(|turn| admission::spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn))));
     let meters = if bytes.is_none() { std::mem::take(&mut *pass.meters.lock()) } else { Vec::new() };
     // The reply to a change stands, since that change may be what has ended its sender's token.
     let is_receipt = is_other && !only_reads && bytes.is_some_and(|bytes| bytes <= PART_BYTES as u64);
     let reader = (!is_receipt && response.status().is_success()).then_some((node, user));
-    reply::send(response, reader, sending, in_use, (open, unread, meters, turn))
+    reply::send(response, (reader, owner), sending, in_use, (open, unread, meters, turn))
 }

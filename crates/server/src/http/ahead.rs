@@ -9,7 +9,7 @@ use super::request::Caller;
 use crate::node::Node;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request;
-use futures::future::{FutureExt, RemoteHandle, maybe_done};
+use futures::future::{FutureExt, maybe_done};
 use futures::{Stream, StreamExt, stream};
 use holdings::{AsOf, HoldingsError, Parts, Subject};
 use ledger::{Ledger, View};
@@ -25,7 +25,7 @@ const LONGEST_LEAD: Duration = Duration::from_millis(250);
 type Rows = Result<Parts<Vec<u8>>, HoldingsError>;
 
 /// It must be extracted before the [`Caller`]. Dropping it ends the work.
-pub struct Ahead(Option<(AsOf, RemoteHandle<Rows>, SemaphorePermit<'static>)>);
+pub struct Ahead(Option<(AsOf, admission::Task<Rows>, SemaphorePermit<'static>)>);
 
 impl FromRequestParts<Arc<Node>> for Ahead {
     type Rejection = Infallible;
@@ -39,9 +39,7 @@ impl FromRequestParts<Arc<Node>> for Ahead {
                 let only = if rows.size_hint().1 == Some(1) { rows.next().await } else { None };
                 Ok(stream::iter(only).chain(rows).boxed())
             };
-            let (task, rows) = rows.remote_handle();
-            tokio::spawn(task);
-            (expected, rows, permit)
+            (expected, admission::spawn(rows), permit)
         };
         Ok(Self(expected(request, node).zip(AHEAD.try_acquire().ok()).map(begin)))
     }

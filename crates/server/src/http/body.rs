@@ -227,6 +227,7 @@ pub async fn next_chunk(chunks: &mut BodyDataStream) -> Result<Option<bytes::Byt
 pub fn discard(body: Body) {
     if !body.is_end_stream() {
         let discarded = body.into_data_stream().try_for_each(async |_| Ok(()));
+        #[expect(clippy::disallowed_methods, reason = "its connection and its time limit end it")]
         tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, discarded));
     }
 }

@@ -148,6 +148,7 @@ pub async fn serve(
         number += 1;
         open.lock().insert(number, connection.clone());
         let (open, service, tls, serving) = (open.clone(), service.clone(), tls.clone(), serving.clone());
+        #[expect(clippy::disallowed_methods, reason = "it is the connection, whose number is limited")]
         tokio::spawn(async move {
             tokio::select! {
                 _ = attend(socket, tls, service, connection.clone(), serving) => {}

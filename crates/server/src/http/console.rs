@@ -12,8 +12,8 @@ use super::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::request::Parts;
 use axum::response::Response;
 use axum::routing::get;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -63,8 +63,8 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 
 /// The state of every block, in a bounded number of cells, and the latest forks.
 #[utoipa::path(get, path = "/v1/console/chain", responses((status = OK, body = map::ChainMap), ApiError))]
-async fn chain(State(node): App, headers: HeaderMap, _: Params<NoParams>) -> Result<Json<map::ChainMap>> {
-    let Caller { view, .. } = super::status::observer(&node, &headers).await?;
+async fn chain(State(node): App, request: Parts, _: Params<NoParams>) -> Result<Json<map::ChainMap>> {
+    let Caller { view, .. } = super::status::observer(&node, &request).await?;
     Ok(Json(block_in_place(|| map::ChainMap::of(&view))))
 }
 

@@ -43,6 +43,11 @@ struct ErrorBody {
 }
 
 impl ApiError {
+    /// Whether nothing is wrong but the load.
+    pub fn is_busy(&self) -> bool {
+        self.retry_after == Some(BUSY_SECONDS)
+    }
+
     fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
         let mut message = format!("{message:#}");
         if message.len() > MAX_MESSAGE_BYTES {

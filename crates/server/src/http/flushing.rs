@@ -71,7 +71,7 @@ mod tests {
         let (mut client, server) = tokio::io::duplex(1024);
         // Like TLS, it takes bytes that it cannot send yet.
         let server = BufWriter::with_capacity(2 << 20, server);
-        tokio::spawn(flushed_after(server, move |socket| {
+        let _serving = admission::spawn(flushed_after(server, move |socket| {
             hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(socket), export)
         }));
         client.write_all(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n").await.unwrap();

@@ -8,7 +8,7 @@ use crate::node::{Node, VERSION};
 use api::status::Status;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use axum::http::{StatusCode, header::CONTENT_TYPE, request::Parts};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use ledger::Ledger;
@@ -66,14 +66,13 @@ pub async fn observe(
     (status = OK, body = String, content_type = "application/openmetrics-text"),
     ApiError,
 ))]
-async fn metrics(
-    State(node): App,
-    Extension(requests): Extension<Arc<Requests>>,
-    headers: HeaderMap,
-) -> Result<Response> {
-    let status = match observer(&node, &headers).await {
+async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>, request: Parts) -> Result<Response> {
+    let status = match observer(&node, &request).await {
         Ok(caller) => Some(status::read(&node, caller).await),
-        Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &headers).is_ok() => None,
+        Err(error) if error.is_busy() => return Err(error),
+        Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &request.headers).is_ok() => {
+            None
+        }
         Err(error) => return Err(error),
     };
     let chain = ("chain_id".into(), status::chain_id(&node.ledger.view()).to_string().into());

@@ -5,6 +5,7 @@ use super::error::ApiError;
 use super::export;
 use super::logging::Sending;
 use crate::node::Node;
+use admission::Account;
 use axum::body::{Body, HttpBody};
 use axum::response::Response;
 use bytes::Bytes;
@@ -18,9 +19,10 @@ use std::task::{Context, Poll, ready};
 pub const PART_BYTES: usize = 256 << 10;
 
 /// The rights of `reader` are checked before each part. `held` is kept until the client has read the last one.
+/// The parts are made on the account of `owner`.
 pub fn send(
     response: Response,
-    reader: Option<(Arc<Node>, User)>,
+    (reader, owner): (Option<(Arc<Node>, User)>, Account),
     sending: Sending,
     in_use: InUse,
     held: impl Send + Unpin + 'static,
@@ -28,7 +30,7 @@ pub fn send(
     let is_streamed_file = export::is_streamed(&response);
     response.map(|body| {
         let (frame, sent) = (Bytes::new(), 0);
-        Body::new(Reply { body, frame, sent, is_streamed_file, reader, sending, in_use, _held: held })
+        Body::new(Reply { body, frame, sent, is_streamed_file, reader, owner, sending, in_use, _held: held })
     })
 }
 
@@ -39,6 +41,7 @@ struct Reply<H> {
     sent: usize,
     is_streamed_file: bool,
     reader: Option<(Arc<Node>, User)>,
+    owner: Account,
     sending: Sending,
     in_use: InUse,
     _held: H,
@@ -62,7 +65,8 @@ impl<H> Reply<H> {
             (self.frame, self.sent) = (Bytes::new(), 0);
         }
         if self.unsent() == 0 {
-            match ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| frame.map(Frame::into_data)) {
+            let polled = self.owner.enter(|| Pin::new(&mut self.body).poll_frame(context));
+            match ready!(polled).map(|frame| frame.map(Frame::into_data)) {
                 Some(Ok(Ok(data))) => self.frame = data,
                 Some(Ok(Err(trailers))) => return Poll::Ready(Some(Ok(trailers))),
                 Some(Err(error)) => return Poll::Ready(Some(Err(error))),

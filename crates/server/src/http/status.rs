@@ -8,7 +8,7 @@ use crate::node::Node;
 use api::status::{ArchiveStatus, LeaseStatus, NextDecoder, NodeStatus, Status, Watermark};
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, request::Parts};
 use corvid::{Height, Span};
 use ledger::{Ledger, Loss, SourceState, Task};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,12 @@ fn watermark_of(view: &ledger::State) -> Result<Watermark> {
 }
 
 /// Whoever asks how the node is. A node that cannot confirm the token says why, sooner than to a question.
-pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
+pub async fn observer(node: &Node, request: &Parts) -> Result<Caller> {
+    let caller = confirm(node, &request.headers).await?;
+    super::admitting::take_turn(node, request, &caller).await.map(|()| caller)
+}
+
+async fn confirm(node: &Node, headers: &HeaderMap) -> Result<Caller> {
     request::present(node, headers).await?;
     let inquiry = async {
         tokio::time::sleep(CONFIRM_TIMEOUT - INQUIRY_TIME).await;
@@ -231,8 +236,8 @@ async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark
 
 /// Progress, nodes and leases, and why W is stalled if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
-async fn status(State(node): App, headers: HeaderMap, _: Params<NoParams>) -> Result<Json<Status>> {
-    Ok(Json(read(&node, observer(&node, &headers).await?).await))
+async fn status(State(node): App, request: Parts, _: Params<NoParams>) -> Result<Json<Status>> {
+    Ok(Json(read(&node, observer(&node, &request).await?).await))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,11 +1,12 @@
 //! Waits for W to pass a block or a date.
 
 use super::App;
+use super::admitting::Pass;
 use super::error::{ApiError, Result};
 use super::request::{Caller, Params};
 use super::stall::stalled;
 use crate::node::Node;
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use corvid::Span;
 use ledger::Ledger;
 use query::{Ask, At, Bound, QueryError, Stamp};
@@ -40,6 +41,7 @@ struct Awaited {
 async fn wait(
     State(node): App,
     headers: HeaderMap,
+    Extension(pass): Extension<Pass>,
     mut caller: Caller,
     Params(Awaited { at, seconds }): Params<Awaited>,
 ) -> Result<Json<Stamp>> {
@@ -59,6 +61,7 @@ async fn wait(
         }
         // A view keeps its files.
         drop(caller);
+        pass.end_turn();
         while standing(&node.ledger.view()) == before {
             if Instant::now() >= deadline {
                 let mut refusal = ApiError::from(refusal);

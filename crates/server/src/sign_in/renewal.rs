@@ -58,7 +58,7 @@ fn ended(node: &Node, now: Timestamp) -> Vec<B256> {
 
 async fn keep_renewing(node: &Arc<Node>) {
     let mut failed: Option<(Instant, Failure)> = None;
-    let (mut renewer, mut collection) = (Renewer::default(), None::<tokio::task::JoinHandle<()>>);
+    let (mut renewer, mut collection) = (Renewer::default(), None::<admission::Task<()>>);
     loop {
         tokio::time::sleep(INTERVAL).await;
         let limit = node.ledger.view().access.sign_in.as_ref().map(|it| it.revocation_time().unsigned_abs());
@@ -72,7 +72,7 @@ async fn keep_renewing(node: &Arc<Node>) {
         if let Some(outcome) = renewer.conclude(node).await.or(begun.err().map(Err)) {
             failed = outcome.err().map(|failure| (Instant::now(), failure));
             if collection.as_ref().is_none_or(|task| task.is_finished()) {
-                collection = Some(tokio::spawn(collect_later(node.clone(), half)));
+                collection = Some(admission::spawn(collect_later(node.clone(), half)));
             }
         }
         let problem = failed.as_ref().map(|(_, failure)| format!("{PROBLEM}: {failure}"));

@@ -24,7 +24,7 @@ use axum::response::Response;
 use corvid::{B256, Height, Span};
 use evidence::package::{BREAKS_WARNINGS, FileNames, Manifest, OPENINGS_TABLE};
 use evidence::{BreakList, Draft, IssueError, Preparation, Report};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use holdings::{HoldingsError, Subject, long_work};
 use ledger::{Period, PeriodName, workpapers::Paper};
 use query::{Bound, Extent};
@@ -144,11 +144,8 @@ pub async fn package(
         ),
     );
     let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, rules, memory });
-    let certificates = stream::iter(files).map(move |(name, subject)| {
-        let (task, certificate) = maker.clone().certify(name, subject).remote_handle();
-        tokio::spawn(task);
-        certificate
-    });
+    let certificates =
+        stream::iter(files).map(move |(name, subject)| admission::spawn(maker.clone().certify(name, subject)));
     let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
     let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
     let files =

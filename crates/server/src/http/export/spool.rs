@@ -87,7 +87,7 @@ impl Spool {
 
         // In a task, because a reply's body is not polled while its client reads nothing.
         let (sender, mut receiver) = mpsc::channel(1);
-        let sending = tokio::spawn(tokio::time::timeout(SENDING_TIME, async move {
+        let sending = admission::spawn(tokio::time::timeout(SENDING_TIME, async move {
             for offset in (0..length).step_by(PART_BYTES) {
                 let spooled = spooled.clone();
                 let part = store::blocking(move || spooled.sums.read(&spooled.file, offset, PART_BYTES)).await?;
@@ -97,7 +97,7 @@ impl Spool {
             }
             Ok(())
         }));
-        let failure = stream::once(sending).filter_map(async |ended| match ended {
+        let failure = stream::once(sending.caught()).filter_map(async |ended| match ended {
             Ok(Ok(read)) => read.err().map(|error| Err(disk_failure(error))),
             Ok(Err(_)) => Some(Err(ApiError::limit(format!("the file was not read within {SENDING_TIME:?}")))),
             Err(panic) => Some(Err(query::QueryError::from(&panic).into())),
