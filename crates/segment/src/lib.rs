@@ -25,7 +25,7 @@ mod summary;
 mod table;
 mod transfers;
 
-pub use decode::{Decode, Decoder, Failure, Outcome, Row};
+pub use decode::{Decode, Decoder, Failure, OtherTable, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
 pub use events::{ContractCodes, INLINE, Shape};
 pub use keys::{Key, PageKeys};

@@ -1,6 +1,6 @@
 //! Whether a file may become the next decoder version.
 
-use super::{Contest, Decoder, file};
+use super::{Contest, Decoder, OtherTable, file};
 use crate::AbiError;
 use corvid::Address;
 use ledger::{Abi, Decoders};
@@ -19,7 +19,13 @@ impl Decoder {
         let json = file::registered_form(file, contracts).map_err(refuse)?;
         let mut abi = Abi { name: name.into(), json: json.into() };
         let before = Self::of(decoders, decoders.newest())?;
-        let after = Self::new(before.version.next(), decoders.abis(before.version).chain([&abi]))?;
+        let with = |abi: &Abi| Self::new(before.version.next(), decoders.abis(before.version).chain([abi]));
+        let mut after = with(&abi)?;
+        // Any other ABI keeps the digest that it has in earlier clusters.
+        if after.tables[before.tables.len()..].iter().any(|table| OtherTable::named(&table.name).is_some()) {
+            abi.json = file::reserving(&abi.json).into();
+            after = with(&abi)?;
+        }
         if after.claims == before.claims && after.affirmed == before.affirmed {
             return Ok(None);
         }

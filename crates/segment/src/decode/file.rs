@@ -1,5 +1,6 @@
 //! ABI files as people have them, and the form in which the ledger keeps one.
 
+use super::OtherTable;
 use corvid::Address;
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
@@ -11,6 +12,9 @@ const BOUND_TO: &str = "ledgerproof_contracts";
 /// The member of a registered form from which on bound ABIs contest the built-in tables. 0.3.0 let those read every contract.
 const CONTESTS: &str = "ledgerproof_contests";
 
+/// The member of a registered form that lists the built-in tables whose names its events would otherwise take.
+const RESERVES: &str = "ledgerproof_reserves";
+
 /// How deep in a file an ABI may stand. A compiler's standard output has it at depth 4.
 const MAX_DEPTH: usize = 6;
 
@@ -21,6 +25,7 @@ pub struct Registered {
     /// Those that it is bound to, if any. `None` if an earlier version stored it.
     pub contracts: Option<BTreeSet<Address>>,
     pub contests: bool,
+    pub reserved: Vec<String>,
 }
 
 impl Registered {
@@ -38,7 +43,8 @@ impl Registered {
             return Err("it declares no event, or only anonymous ones, which have no signature to be known by".into());
         }
         let contracts = file.get(BOUND_TO).map(BTreeSet::deserialize).transpose().map_err(not_json)?;
-        Ok(Self { events, contracts, contests: file.get(CONTESTS).is_some() })
+        let reserved = file.get(RESERVES).map(Vec::deserialize).transpose().map_err(not_json)?.unwrap_or_default();
+        Ok(Self { events, contracts, contests: file.get(CONTESTS).is_some(), reserved })
     }
 }
 
@@ -60,8 +66,17 @@ pub fn registered_form(file: &str, contracts: &BTreeSet<Address>) -> Result<Stri
 
 /// A registered form with [`CONTESTS`] added.
 pub fn contesting(registered: &str) -> String {
+    with_member(registered, CONTESTS, true.into())
+}
+
+/// A registered form whose events take the name of no [`OtherTable`].
+pub fn reserving(registered: &str) -> String {
+    with_member(registered, RESERVES, json!(OtherTable::ALL.map(OtherTable::name)))
+}
+
+fn with_member(registered: &str, name: &str, value: Value) -> String {
     let mut form: Value = serde_json::from_str(registered).expect("a registered form is JSON");
-    form[CONTESTS] = true.into();
+    form[name] = value;
     form.to_string()
 }
 

@@ -9,6 +9,7 @@ mod scope;
 pub(crate) mod text;
 pub(crate) mod types;
 
+pub use names::OtherTable;
 pub(crate) use outcome::Code;
 pub use outcome::{Failure, Outcome, Row};
 pub(crate) use rule::{Field, Rule};
@@ -39,7 +40,7 @@ static WRAPPING: LazyLock<[Rule; 2]> = LazyLock::new(|| {
     ["Deposit", "Withdrawal"].map(|name| built_in(&format!("{name}(address indexed holder, uint256 amount)")))
 });
 
-/// Tables that do not come from segments. No event may take their names.
+/// The names that no event has ever taken. To add one would rename a stored ABI's table, so a new ABI [names its own](file::reserving).
 const RESERVED: [&str; 6] = ["books", "funds", "gaps", "query_log", "tokens", "users"];
 
 /// The column that SQL adds to every table of events. No field may take its name.
@@ -129,7 +130,8 @@ impl Decoder {
     }
 
     fn add_abi(&mut self, nth: usize, abi: &Abi, names: &mut Names) -> Result<(), String> {
-        let file::Registered { events, contracts, contests } = file::Registered::parse(&abi.json)?;
+        let file::Registered { events, contracts, contests, reserved } = file::Registered::parse(&abi.json)?;
+        names.reserve(reserved);
         let (has_scope, claims) = (contracts.is_some(), Claims::of(contracts.unwrap_or_default()));
         self.has_scopes |= has_scope;
         self.heeds_contests |= contests;

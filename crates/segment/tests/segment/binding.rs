@@ -218,3 +218,19 @@ fn an_abi_that_only_affirms_a_built_in_event_keeps_a_clashing_one_from_its_contr
         add(&mut decoders, "second", second, &[4]).unwrap();
     }
 }
+
+#[test]
+fn a_new_event_takes_the_name_of_no_built_in_table_and_a_stored_one_keeps_its_own() {
+    for name in segment::OtherTable::ALL.map(segment::OtherTable::name) {
+        let mut decoders = Decoders::default();
+        let added = add(&mut decoders, "circuit", &format!("{name}(uint256 n)"), &[]);
+        assert_eq!(added, Ok(Some(vec![format!("circuit_{name}")])));
+        assert!(newest(&decoders).table(name).is_none());
+    }
+    let mut decoders = Decoders::default();
+    let events: Value = serde_json::from_str(&abi(&["Breaks(uint256 n)"])).unwrap();
+    let stored = json!({"abi": events, "ledgerproof_contracts": []}).to_string();
+    decoders.add(Abi { name: "old".into(), json: stored.into() });
+    assert_eq!(add(&mut decoders, "new", "Breaks(bool b)", &[]), Ok(Some(vec!["new_breaks".into()])));
+    assert_eq!(newest(&decoders).table("breaks").unwrap().column("n"), Some(5));
+}
