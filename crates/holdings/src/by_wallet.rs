@@ -68,7 +68,7 @@ impl Holdings {
         let others = others.filter(|(token, marks)| marks.any() && !of_fund.contains_key(token));
         for (token, marks) in others.unique_by(|(token, _)| *token).collect_vec() {
             let earlier = &owned[..owned.partition_point(|&wallet| (wallet, token.into()) < from)];
-            if !self.is_held_by_any(as_of, earlier, token).await? {
+            if !self.is_held_by_any(as_of, earlier, cursor.only.unwrap_or(token.into())).await? {
                 warnings.count_token(marks);
             }
         }
@@ -105,10 +105,10 @@ impl Holdings {
         self: &Arc<Self>,
         as_of: &AsOf,
         wallets: &[Address],
-        token: Address,
+        asset: Asset,
     ) -> Result<bool, HoldingsError> {
         for some in wallets.rchunks(MOST_WALLETS) {
-            if !self.of_wallets(as_of, some, Some(token.into()), 1).await?.0.is_empty() {
+            if !self.of_wallets(as_of, some, Some(asset), 1).await?.0.is_empty() {
                 return Ok(true);
             }
         }

@@ -36,6 +36,7 @@ impl Holdings {
         let mut order = as_of.order(definitions.to_vec(), shard, Span::new(0, block + 1), Detail::Net);
         (order.focus.kinds, order.focus.most_bytes) = (kinds, most_bytes);
         let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
+        assert_eq!(tokens.block, block, "a sheet has the marks of the block that it is kept under");
         let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());
         let make = move || {
             let each = order.definitions.iter().zip(excerpts);

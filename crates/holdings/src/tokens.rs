@@ -151,12 +151,14 @@ pub struct Tokens {
     version: TokensVersion,
     rules: Rules,
     emitted: Emitted,
+    /// That of the marks.
+    pub(crate) block: Height,
 }
 
 impl Tokens {
     pub fn new(as_of: &AsOf, emitted: Emitted) -> Result<Self, HoldingsError> {
         let (list, version) = (as_of.view.tokens.clone(), as_of.tokens);
-        Ok(Self { rules: Rules::new(&as_of.view, version, as_of.decoder)?, list, version, emitted })
+        Ok(Self { rules: Rules::new(&as_of.view, version, as_of.decoder)?, list, version, emitted, block: as_of.block })
     }
 
     #[inline]

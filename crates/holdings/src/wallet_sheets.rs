@@ -7,7 +7,7 @@ use accounts::token_range::TokenRange;
 use admission::Account;
 use corvid::{Address, Height};
 use foldhash::HashMap;
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use holdings_index::definition::Definition;
 use holdings_index::order::Kinds;
 use itertools::Itertools;
@@ -32,9 +32,10 @@ impl Holdings {
         let read = async |batch: Vec<(Height, Address)>| {
             let as_of = AsOf { block: batch[0].0, ..as_of.clone() };
             let wallets = batch.iter().map(|it| Arc::new(Definition::of_wallet(it.1))).collect_vec();
-            let (sheets, _) = self
-                .sheets(&as_of, &wallets, (TokenRange::ALL, Kinds::AMOUNTS), u64::MAX, future::ok(tokens.clone()))
-                .await?;
+            let tokens =
+                async { if tokens.block == as_of.block { Ok(tokens.clone()) } else { self.tokens(&as_of).await } };
+            let (sheets, _) =
+                self.sheets(&as_of, &wallets, (TokenRange::ALL, Kinds::AMOUNTS), u64::MAX, tokens).await?;
             let bytes = sheets.iter().map(|sheet| size_of::<Sheet>() + sheet.bytes()).sum();
             if memory.used_by_request() + bytes > memory.limit() {
                 let advice = "compare fewer funds (--fund), or add up each fund's wallets (--sum-wallets)";

@@ -11,11 +11,11 @@ use axum::http::Version;
 use axum::response::Response;
 use corvid::{Address, Asset, Height};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdings::{Holding, Holdings, HoldingsError, Label, Parts, StatementLine, Subject, Warnings};
+use holdings::{Holding, Holdings, HoldingsError, Label, Marks, Parts, StatementLine, Subject, Warnings};
 use query::{Every, Interval};
 use serde::Serialize;
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::{mem::replace, sync::Arc};
 
 /// Intervals that are read ahead of the one that is being sent.
 const INTERVALS_AT_ONCE: usize = 8;
@@ -85,7 +85,7 @@ fn dated<T>(Interval { as_of, from_block, bound }: &Interval, row: T) -> Dated<'
     Dated { as_of, from_block: *from_block, block: bound.block, row }
 }
 
-/// The warnings are those through the bound, with each token that any interval has counted once, and each negative row.
+/// The warnings are those through the bound, with each mark that a token has in any interval counted once, and each negative row.
 pub async fn reply<T: Row>(
     node: &Node,
     caller: &Caller,
@@ -113,14 +113,19 @@ pub async fn reply<T: Row>(
             Ok::<_, HoldingsError>(parts.map_ok(move |part| (interval.clone(), nth + 1 == count, part)))
         }
     });
-    let mut counted = BTreeSet::new();
+    let mut counted = BTreeMap::<Address, Marks>::new();
     let rows = lists.buffered(INTERVALS_AT_ONCE).try_flatten().map_ok(move |(interval, is_last, (rows, theirs))| {
         let mut warnings = Warnings::default();
         if is_last {
             warnings.add_wallets(&theirs);
         }
-        let marked = rows.iter().map(T::label).filter(|&(token, label)| label.marks.any() && counted.insert(token));
-        marked.for_each(|(_, label)| warnings.count_token(label.marks));
+        // A token may gain a mark in a later interval.
+        for (token, label) in rows.iter().map(T::label).filter(|(_, label)| label.marks.any()) {
+            let (known, marks) = (counted.entry(token).or_default(), label.marks);
+            let undecoded = marks.undecoded && !replace(&mut known.undecoded, true);
+            let unexplained = marks.unexplained && !replace(&mut known.unexplained, true);
+            warnings.count_token(Marks { undecoded, unexplained });
+        }
         warnings.negative_balances = theirs.negative_balances;
         (interval, rows, warnings)
     });
