@@ -245,11 +245,16 @@ class Analyst(Visitor):
     def overreach(self) -> None:
         ask = {"sql": self.random.choice(PAST_WATERMARK), "note": {"overreach": True, "block": FAR_BLOCK}}
         self.call(self.random.choice(["sql", "csv", "pg"]), ask)
+        if last := self.block():
+            sql, note = f"select count(*) from transfers where block <= {last}", {"past_bound": True}
+            self.call(self.random.choice(["sql", "csv", "pg"]), {"sql": sql, "at": last - 1, "note": note})
 
     def repeat(self) -> None:
         if self.shared.answers:
             earlier = self.random.choice(self.shared.answers)
             self.call(earlier.kind, pinned(earlier))
+            if "sql" in earlier.ask and earlier.reply["final"]:
+                self.call(earlier.kind, {name: value for name, value in pinned(earlier).items() if name != "at"})
 
 
 def about_period(subject: Ask) -> list[tuple[str, Ask]]:

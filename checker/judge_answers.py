@@ -56,6 +56,7 @@ def _bound_fault(case: Case, entry: Entry) -> str | None:
 
 def finality(case: Case) -> Verdicts:
     """Each answer says if it is final. It is just if it is certified, and its block was stated or its SQL is closed."""
+    yield from _finals_stand(case)
     for entry in case.history.answers("sql", "csv", "pg", *AT_A_BLOCK):
         note = entry.ask.get("note", {})
         if not entry.bounded:
@@ -69,6 +70,17 @@ def finality(case: Case) -> Verdicts:
         else:
             continue
         yield entry, None if entry.reply.get("final") is is_final else f"final should be {is_final}"
+
+
+def _finals_stand(case: Case) -> Verdicts:
+    """A final answer to SQL has the same rows and warnings at every other bound."""
+    first: dict[tuple[object, ...], Json] = {}
+    for entry in case.history.answers("sql", "csv", "pg"):
+        if entry.bounded and entry.reply.get("final") and "query" in entry.ask.get("note", {}):
+            versions = (entry.reply.get(name) for name in (*PINS, "tokens_version"))
+            answer = {name: entry.reply.get(name) for name in ("rows", "warnings")}
+            if fault := differ(answer, first.setdefault((entry.kind, entry.ask["sql"], *versions), answer)):
+                yield entry, f"a final answer has changed: {fault}"
 
 
 def dates(case: Case) -> Verdicts:
@@ -226,10 +238,11 @@ def index_agrees(case: Case) -> Verdicts:
 
 
 def refusals(case: Case) -> Verdicts:
-    """SQL with a constant limit past W is refused, in whatever form. So is a certified statement of no block."""
+    """SQL with a constant limit past W or its own bound is refused. So is a certified statement of no block."""
     for entry in case.history.entries:
-        if "overreach" in entry.ask.get("note", {}) and not entry.undecided:
-            yield entry, differ(entry.status, 409)
+        note = entry.ask.get("note", {})
+        if note.keys() & {"overreach", "past_bound"} and not entry.undecided:
+            yield entry, differ(entry.status, 409 if "overreach" in note else 400)
         elif case.certifies_no_block(entry) and not entry.undecided and entry.status != 409:
             yield entry, differ(entry.status, 400)
 

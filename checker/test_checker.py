@@ -342,6 +342,17 @@ class DoctoredRecords(unittest.TestCase):
             self.caught_in(judge_answers.finality, victim, lambda e: e.reply.update(final=not e.reply["final"]))
             self.caught_in(judge_answers.finality, victim, lambda e: e.reply.pop("final"))
 
+    def test_a_final_answer_that_changes_at_a_later_bound(self) -> None:
+        final = next(e for e in self.honest.answers("sql") if e.reply["final"] and "query" in e.ask["note"])
+        changes: list[history.Json] = [{}, {"rows": [["another"]]}, {"warnings": ["Negative balances: 1."]}]
+        for change in changes:
+            later = replace(final, reply=final.reply | {"block": final.reply["block"] + 64} | change)
+            self.assertEqual(bool(self.faults(judge_answers.finality, [final, later])), bool(change))
+
+    def test_a_limit_past_the_bound_that_is_answered(self) -> None:
+        refused = next(e for e in self.honest.entries if "past_bound" in e.ask.get("note", {}) and e.status == 400)
+        self.assertTrue(self.faults(judge_answers.refusals, [replace(refused, status=200, reply={"rows": [[0]]})]))
+
     def test_a_file_that_names_only_its_bound(self) -> None:
         self.caught(
             judge_answers.sql,

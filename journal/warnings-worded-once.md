@@ -26,8 +26,4 @@ The Python verifier shares no code with LedgerProof on purpose, and has its own 
 
 ## SQL
 
-A query's warning about its rows is known only once they have been read. JSON and Parquet put it at their end, and PostgreSQL sends it after the rows.
-CSV has no end to put it in: a last line would be read as a row. So its heading waits for the first batch, which was already sent with it.
-That covers sums, sorted answers and one fund's holdings. A long unsorted list has only its column.
-
-The warning has no count. With `LIMIT`, or a query that is begun again on all nodes, the number of rows read is up to the plan.
+At first a query had one warning, with no count, of whatever rows it had read. [It now has those of its calls](warnings-of-a-query.md).

@@ -10,8 +10,6 @@ pub enum Warning {
     Chain(String),
     LacksNativeCoin,
     NegativeBalances(u64),
-    /// A query cannot count them, since its plan decides how many rows it reads.
-    ReadNegativeBalance,
     UnexplainedEvents(u64),
     UnexplainedTokens(u64),
     UndecodedEvents(u64),
@@ -52,9 +50,6 @@ impl Warning {
                 Some("This leaves out the native coin, which has no events. `ledgerproof balances` shows it.".into())
             }
             Self::NegativeBalances(count) => counted(count, "Negative balances", IMPOSSIBLE),
-            Self::ReadNegativeBalance => {
-                Some(format!("The query read a negative balance, which the column `negative` marks. {IMPOSSIBLE}."))
-            }
             Self::UnexplainedEvents(count) => counted(
                 count,
                 "Tokens' events that name these wallets and are in no balance",
@@ -90,7 +85,8 @@ impl Warning {
     pub fn briefly(&self) -> String {
         match self {
             Self::LacksNativeCoin => "without the native coin".into(),
-            other => headline(&other.to_string()).into(),
+            Self::Chain(line) => headline(line).into(),
+            counted => counted.to_string().split('.').next().unwrap_or_default().into(),
         }
     }
 }

@@ -292,6 +292,52 @@ async fn mistakes_are_refused_and_the_connection_lives_on() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fund_that_is_granted_during_a_transaction_waits_for_the_next() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let funds = format!("fund,wallet\nOak,0x{}\nElm,0x{}\n", "a1".repeat(20), "a2".repeat(20));
+    world.client().upload("/v1/funds", &[], funds.into()).await?.ok()?;
+    let added = world.client().put("/v1/users/ann", &json!({"role": "analyst", "funds": ["Oak"]})).await?.ok()?;
+    let mut config: Config = url(&world).parse()?;
+    config.user("ann").password(added["token"].as_str().context("no token")?);
+    let mut session = Session::open(&config).await?;
+    let mut funds = async |before| {
+        let rows = session.rows(&format!("{before}; SELECT count(*) FROM funds")).await?;
+        let notice = session.notices.recv().await.context("no notice")?;
+        anyhow::Ok((rows.concat(), notice.split_once('[').context("no digests")?.1.to_owned()))
+    };
+    let first = funds("BEGIN").await?;
+    world.client().put("/v1/users/ann/funds", &json!({"funds": ["Oak", "Elm"]})).await?.ok()?;
+    assert_eq!(funds("").await?, first);
+    let next = funds("COMMIT; BEGIN").await?;
+    assert!(first.0 == "1" && next.0 == "2" && first.1 != next.1, "{first:?} and {next:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_users_name_may_be_in_any_letter_case() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let mut config: Config = url(&world).parse()?;
+    let session = Session::open(config.user("ADMIN")).await?;
+    assert_eq!(session.rows("SELECT current_user").await?, ["admin"]);
+    assert!(Session::open(config.user("admins")).await.is_err());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_writes_no_character_that_drives_a_terminal_or_reorders_text() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let Session { client, .. } = Session::of_admin(&world).await?;
+    for (format, wanted) in
+        [("csv", "\\u{7}\n\\u{1b}[2J\\u{202e}é\\u{c}\n"), ("text", "\\007\n\\033[2J\\342\\200\\256é\\f\n")]
+    {
+        let sql = format!("COPY (SELECT '\u{1b}[2J\u{202e}é\u{c}' AS \"\u{7}\") TO STDOUT (FORMAT {format}, HEADER)");
+        let copied: Vec<_> = client.copy_out(&sql).await?.try_collect().await?;
+        assert_eq!(String::from_utf8(copied.concat())?, wanted);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn users_are_checked_limited_and_logged() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let fund = world.chain.funds()?.names().remove(0);

@@ -145,13 +145,12 @@ impl Connection {
         query::lists::spell_out(query, params.unwrap_or_default())?;
         let Rewritten { reads_catalog, has_bound } =
             catalog::rewrite(query, &self.backend, self.transaction.settings())?;
-        let mut snapshot = match has_bound && params.is_some() {
+        let (mut snapshot, user) = match has_bound && params.is_some() {
             true => self.transaction.snapshot(&self.backend).await?,
             false => self.transaction.schema_snapshot(&self.backend).await?,
         };
         snapshot.so_far = self.transaction.settings().so_far;
-        let session =
-            self.backend.server.engine.session(snapshot, &self.backend.user(&self.backend.server.ledger.view())?);
+        let session = self.backend.server.engine.session(snapshot, &user);
         let session = if self.transaction.settings().is_federated { session.with_hex_as_text() } else { session };
         let session = session.in_zone(self.transaction.settings().zone.clone());
         if reads_catalog {

@@ -6,12 +6,12 @@ use crate::wire::{Formats, Writer, without_nul};
 use bytes::{BufMut, BytesMut};
 use datafusion::arrow::array::{Array, ArrayRef, BinaryArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::Schema;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, Peekable, StreamExt, TryStreamExt};
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use query::{Answer, Findings, QueryError, Zone};
-use std::sync::Arc;
+use query::{Answer, QueryError, Warnings, Zone};
+use std::{pin::Pin, sync::Arc};
 
 /// PostgreSQL's own limit.
 const MAX_COLUMNS: usize = 1664;
@@ -66,19 +66,18 @@ enum Layout {
 /// What is left of an answer. Dropping it cancels the query.
 pub struct Rows {
     pub columns: Columns,
-    batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
+    batches: Peekable<BoxStream<'static, Result<RecordBatch, QueryError>>>,
     /// The part of a batch that a row limit cut off.
     rest: Option<RecordBatch>,
     /// Times are written in it.
     zone: Zone,
-    /// Until the client has been warned of them.
-    findings: Option<Findings>,
+    warnings: Warnings,
 }
 
 impl Rows {
     pub fn new(answer: Answer, zone: Zone) -> Result<Self> {
-        let (batches, findings) = (answer.batches.fuse().boxed(), Some(answer.findings));
-        Ok(Self { columns: columns(&answer.columns)?, batches, rest: None, zone, findings })
+        let (batches, warnings) = (answer.batches.peekable(), answer.warnings);
+        Ok(Self { columns: columns(&answer.columns)?, batches, rest: None, zone, warnings })
     }
 
     /// Rows of text, given by column.
@@ -88,10 +87,10 @@ impl Rows {
         )?;
         Ok(Self {
             columns: columns(&batch.schema())?,
-            batches: stream::empty().boxed(),
+            batches: stream::empty().boxed().peekable(),
             rest: Some(batch),
             zone: Zone::default(),
-            findings: None,
+            warnings: Warnings::default(),
         })
     }
 
@@ -99,7 +98,10 @@ impl Rows {
     pub async fn send(&mut self, formats: &Formats, limit: Option<usize>, writer: &mut Writer) -> Result<usize> {
         formats.check(self.columns.len())?;
         let count = self.stream(Layout::Rows(formats.clone()), limit.unwrap_or(usize::MAX), writer).await?;
-        self.warn(writer).map(|()| count)
+        if Some(count) != limit || !self.warnings.come_last || self.has_ended().await {
+            self.warn(writer).await?;
+        }
+        Ok(count)
     }
 
     pub async fn copy(mut self, delimited: Delimited, writer: &mut Writer) -> Result<usize> {
@@ -112,7 +114,7 @@ impl Rows {
         }
         let count = self.stream(Layout::Lines(delimited), usize::MAX, writer).await?;
         writer.send(CopyDone::new())?;
-        self.warn(writer).map(|()| count)
+        self.warn(writer).await.map(|()| count)
     }
 
     pub async fn copy_binary(mut self, writer: &mut Writer) -> Result<usize> {
@@ -124,13 +126,24 @@ impl Rows {
         });
         writer.send_encoded(last);
         writer.send(CopyDone::new())?;
-        self.warn(writer).map(|()| count)
+        self.warn(writer).await.map(|()| count)
     }
 
-    fn warn(&mut self, writer: &mut Writer) -> Result<()> {
-        let Some(warning) = self.findings.as_ref().and_then(Findings::warning) else { return Ok(()) };
-        self.findings = None;
-        writer.notice("WARNING", "01000", &warning.to_string())
+    async fn warn(&mut self, writer: &mut Writer) -> Result<()> {
+        let warnings = self.warnings.take().await?;
+        warnings.iter().try_for_each(|warning| writer.notice("WARNING", "01000", &warning.to_string()))
+    }
+
+    /// A client that has taken just the last row may ask for no more. An error is left for the fetch that reaches it.
+    async fn has_ended(&mut self) -> bool {
+        while self.rest.is_none() {
+            match Pin::new(&mut self.batches).peek().await {
+                None => return true,
+                Some(Ok(batch)) if batch.num_rows() == 0 => drop(self.batches.next().await),
+                Some(_) => break,
+            }
+        }
+        false
     }
 
     async fn stream(&mut self, layout: Layout, limit: usize, writer: &mut Writer) -> Result<usize> {
@@ -238,22 +251,28 @@ impl Delimited {
                 (true, true, true) => {
                     let (text, is_reserved) =
                         (String::from_utf8_lossy(cells.value(row)), |it: &str| it == self.null || it == "\\.");
-                    out.extend_from_slice(query::csv_cell(&text, self.delimiter.into(), is_reserved).as_bytes());
+                    out.extend_from_slice(
+                        query::csv_cell(&query::inert(&text), self.delimiter.into(), is_reserved).as_bytes(),
+                    );
                 }
-                (true, true, false) => self.write_escaped(cells.value(row), out),
+                (true, true, false) => self.write_escaped(&String::from_utf8_lossy(cells.value(row)), out),
             }
         }
         out.put_u8(b'\n');
     }
 
-    fn write_escaped(&self, cell: &[u8], out: &mut BytesMut) {
-        for &byte in cell {
-            match byte {
-                b'\n' => out.extend_from_slice(b"\\n"),
-                b'\r' => out.extend_from_slice(b"\\r"),
-                b'\t' => out.extend_from_slice(b"\\t"),
-                _ if byte == b'\\' || byte == self.delimiter => out.extend_from_slice(&[b'\\', byte]),
-                _ => out.put_u8(byte),
+    /// A loader reads each escape back as the character that it stands for.
+    fn write_escaped(&self, cell: &str, out: &mut BytesMut) {
+        for c in cell.chars() {
+            let mut buffer = [0; 4];
+            let bytes = c.encode_utf8(&mut buffer).as_bytes();
+            match ['\n', '\r', '\t', '\u{8}', '\u{b}', '\u{c}'].iter().position(|&named| named == c) {
+                Some(nth) => out.extend_from_slice(&[b'\\', b"nrtbvf"[nth]]),
+                None if query::is_active(c) => {
+                    bytes.iter().for_each(|byte| out.extend(format!("\\{byte:03o}").bytes()))
+                }
+                None if c == '\\' || c == char::from(self.delimiter) => out.extend_from_slice(&[b'\\', bytes[0]]),
+                None => out.extend_from_slice(bytes),
             }
         }
     }

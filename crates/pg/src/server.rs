@@ -13,6 +13,7 @@ use query::Engine;
 use query_log::QueryLog;
 use runtime::stopping::Open;
 use socket2::{SockRef, TcpKeepalive};
+use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,9 +124,10 @@ impl Backend {
 
     /// The user with today's rights, unless the token or one of the rights has been revoked.
     pub fn user(&self, state: &State) -> Result<User> {
-        let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);
+        let is_named = |user: &Cow<User>| User::is_one_name(&user.name, &self.name);
+        let user = state.access.authenticate(&self.token).filter(is_named);
         let refusal = || {
-            let has_lapsed = state.access.listed_holder(self.token_hash()).is_some_and(|user| user.name == self.name);
+            let has_lapsed = state.access.listed_holder(self.token_hash()).filter(is_named).is_some();
             let unknown = "the user or the token is unknown or revoked";
             Error::new(
                 "28P01",
@@ -275,7 +277,8 @@ impl Server {
             rights: Mutex::default(),
             _counted: None,
         };
-        backend.user(&*self.confirmed_view().await?)?;
+        // Limits and the query log go by the name as it is listed, in whichever letter case it was sent.
+        backend.name = backend.user(&*self.confirmed_view().await?)?.name;
         let settings = Settings::at_startup(&parameters)?;
         let counted = self.connections.account(&backend.name).try_hold(1);
         backend._counted = Some(counted.map_err(|busy| Error::new("53300", "limit", busy))?);

@@ -5,7 +5,7 @@
 use crate::error::{Error, Result};
 use crate::server::Backend;
 use crate::settings::Settings;
-use ledger::warning;
+use ledger::{User, warning};
 use pgwire::messages::response::TransactionStatus as Status;
 use query::{Ask, At, Horizon, Snapshot, Stamp};
 use std::time::Duration;
@@ -30,6 +30,15 @@ struct Savepoint {
     saves: u64,
 }
 
+/// What a transaction's first query fixes.
+struct First {
+    bound: Stamp,
+    /// With W as of that query. A limit that only a later W covers would be cut at the bound.
+    horizon: Option<Horizon>,
+    /// With the funds that the bound's digest covers. One that is granted later waits for the next transaction.
+    user: User,
+}
+
 pub struct Transaction {
     pub status: Status,
     /// What `RESET` returns to.
@@ -39,10 +48,7 @@ pub struct Transaction {
     savepoints: Vec<Savepoint>,
     /// How many savepoints the connection has made. It tells what was declared before one from what came after.
     pub saves: u64,
-    /// Fixed by the first query.
-    bound: Option<Stamp>,
-    /// W as of that query. A limit that only a later W covers would be cut at the bound.
-    horizon: Option<Horizon>,
+    first: Option<First>,
     view: Option<(Snapshot, Instant)>,
 }
 
@@ -55,8 +61,7 @@ impl Transaction {
             initial,
             savepoints: Vec::new(),
             saves: 0,
-            bound: None,
-            horizon: None,
+            first: None,
             view: None,
         }
     }
@@ -81,7 +86,7 @@ impl Transaction {
 
     fn adopt(&mut self, settings: Scoped) -> Result<()> {
         if settings.now.ask != self.settings.now.ask {
-            if self.bound.is_some() && self.status != Status::Idle {
+            if self.first.is_some() && self.status != Status::Idle {
                 let message = "this transaction has its bound already: COMMIT or ROLLBACK, and then SET";
                 return Err(Error::invalid("25001", message));
             }
@@ -92,7 +97,7 @@ impl Transaction {
     }
 
     fn unpin(&mut self) {
-        (self.bound, self.view) = (None, None);
+        (self.first, self.view) = (None, None);
     }
 
     /// Earlier statements of the same message do not fix the new transaction's bound.
@@ -156,38 +161,43 @@ impl Transaction {
         (self.status != Status::Idle).then_some(()).ok_or_else(outside)
     }
 
-    /// The transaction's snapshot. On return, this node's ledger is as new as any when the call began.
-    pub async fn snapshot(&mut self, backend: &Backend) -> Result<Snapshot> {
-        if let Some(bound) = self.bound {
-            let view = backend.server.confirmed_view().await?;
-            backend.user(&view)?;
-            check_undisputed(Some(bound), &view)?;
-        }
-        if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
-            return Ok(snapshot.clone());
-        }
+    /// The transaction's snapshot and user. On return, this node's ledger is as new as any when the call began.
+    pub async fn snapshot(&mut self, backend: &Backend) -> Result<(Snapshot, User)> {
         let ask = self.settings.now.ask;
-        let again = |bound: Stamp| Ask {
+        let Some(First { bound, horizon, user }) = &self.first else {
+            let (snapshot, user) = pin(backend, ask).await?;
+            self.first = Some(First { bound: snapshot.stamp, horizon: snapshot.horizon, user: user.clone() });
+            self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
+            return Ok((snapshot, user));
+        };
+        let view = backend.server.confirmed_view().await?;
+        backend.user(&view)?;
+        check_undisputed(Some(*bound), &view)?;
+        if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
+            return Ok((snapshot.clone(), user.clone()));
+        }
+        // The user's funds may have grown, and their digest with them. A version's number is never given to other funds.
+        let again = Ask {
             at: bound.block.map(At::Block),
             funds_version: Some(bound.funds_version),
             tokens_version: Some(bound.tokens_version),
             decoder_version: Some(bound.decoder_version),
+            funds_digest: None,
             ..ask
         };
-        let mut snapshot = pin(backend, self.bound.map_or(ask, again)).await?;
-        match self.bound {
-            None => (self.bound, self.horizon) = (Some(snapshot.stamp), snapshot.horizon),
-            Some(bound) if bound == snapshot.stamp => snapshot.horizon = self.horizon,
-            Some(_) => return Err(gone("another history has replaced its block")),
+        let (mut snapshot, _) = pin(backend, again).await?;
+        (snapshot.stamp.funds_digest, snapshot.horizon) = (bound.funds_digest, *horizon);
+        if snapshot.stamp != *bound {
+            return Err(gone("another history has replaced its block"));
         }
         self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
-        Ok(snapshot)
+        Ok((snapshot, user.clone()))
     }
 
     /// A snapshot for looking at the tables' shapes. It fixes no bound, and works whatever block is asked for.
-    pub async fn schema_snapshot(&self, backend: &Backend) -> Result<Snapshot> {
-        let decoder_version = self.bound.map(|bound| bound.decoder_version).or(self.settings.now.ask.decoder_version);
-        pin(backend, Ask { decoder_version, ..Ask::default() }).await
+    pub async fn schema_snapshot(&self, backend: &Backend) -> Result<(Snapshot, User)> {
+        let fixed = self.first.as_ref().map(|first| first.bound.decoder_version);
+        pin(backend, Ask { decoder_version: fixed.or(self.settings.now.ask.decoder_version), ..Ask::default() }).await
     }
 
     /// Lets go of the view when its time is up. It never returns.
@@ -212,12 +222,15 @@ fn gone(why: &str) -> Error {
     Error::new("40001", "unavailable", format_args!("this transaction's bound is gone, since {why}: start another"))
 }
 
-async fn pin(backend: &Backend, ask: Ask) -> Result<Snapshot> {
+/// The user is as of the snapshot's own view.
+async fn pin(backend: &Backend, ask: Ask) -> Result<(Snapshot, User)> {
     let (engine, ask) = (backend.server.engine.clone(), Ask { reader: Some(backend.token_hash()), ..ask });
     let pinned = admission::spawn_on(&backend.server.home, async move { engine.pin(ask).await }).caught().await?;
     // A revoked user learns nothing from why a bound was refused.
-    backend.user(&backend.server.ledger.view())?;
-    Ok(pinned?)
+    let (today, snapshot) = (backend.user(&backend.server.ledger.view())?, pinned?);
+    let then = snapshot.view().access.listed_holder(today.token_hash).filter(|then| today.covers(then));
+    let user = then.ok_or_else(|| gone("the user's rights have just changed"))?.into_owned();
+    Ok((snapshot, user))
 }
 
 /// The notice that goes with each answer.

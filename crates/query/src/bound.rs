@@ -10,6 +10,7 @@ use segment::Reader;
 use serde::Deserialize;
 use sql::error::invalid;
 use sql::exact::time::timestamp;
+use sql::watermark::End;
 use store::Store;
 
 /// What a client may say about the bound. The default is W and the current versions.
@@ -254,6 +255,17 @@ async fn last_block_by(view: &State, store: &dyn Store, end: Height, time: Times
         Some(block) => Ok(block),
         None => invalid!("{time} is before the first block"),
     }
+}
+
+/// How many of the blocks through `last` a limit leaves.
+pub(crate) async fn blocks_within(
+    view: &State,
+    store: &dyn Store,
+    last: Height,
+    End { block, time }: End,
+) -> Result<Height, QueryError> {
+    let blocks = Height::try_from(block).map_or(0, |block| block.min(last) + 1);
+    if time == End::NONE.time { Ok(blocks) } else { blocks_through(view, store, blocks, time).await }
 }
 
 fn segment_at(view: &State, block: Height) -> Result<&Segment, QueryError> {

@@ -30,7 +30,7 @@ pub use extent::{Edge, Extent};
 pub use gaps::{Examine, GapCursor, GapPage, GapRow, reported_gaps};
 pub use ledger::Stamp;
 pub use memory::waits::{DiskWait, DiskWaits};
-pub use render::{Answer, Csv, Findings, csv_cell, text};
+pub use render::{Answer, Csv, Warnings, csv_cell, inert, is_active, text};
 pub use session::{Session, Sql};
 pub use snapshot::Snapshot;
 pub use sql::bind::{names::normalized, parameters::Type as ParamType};

@@ -59,7 +59,11 @@ impl Snapshot {
                 (None, Some(_)) => Stated::Bound,
                 (None, None) => Stated::Nothing,
             };
-            horizon = Some(Horizon { block, time, time_falls, stated });
+            let bound = match stamp.block.filter(|&own| own < block) {
+                Some(own) => Some((own, time_of(&view, &*store, own + 1).await?.saturating_sub(1))),
+                None => None,
+            };
+            horizon = Some(Horizon { block, time, time_falls, bound, stated });
         }
         let (locator, examine, breaks) = (config.locator.clone(), config.examine.clone(), config.breaks.clone());
         Ok(Self {
@@ -77,6 +81,10 @@ impl Snapshot {
             so_far: ask.so_far,
             bound,
         })
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
     }
 
     /// Fails while no block can be answered for.

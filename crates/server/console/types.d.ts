@@ -343,4 +343,4 @@ interface Comparison<Reply> {
   draw: (compared: Compared<Reply>, signal: AbortSignal) => HTMLElement;
 }
 
-type SqlAnswer = Stamp & { columns: string[]; types: string[]; rows: unknown[][] };
+type SqlAnswer = Stamp & { ending: Stamp; columns: string[]; types: string[]; rows: unknown[][] };

@@ -63,7 +63,7 @@ async fn parts(
             let parts: Vec<_> = service.holdings_in_parts(&as_of, &subject, of_balances).await?.try_collect().await?;
             let mut warnings = Warnings::default();
             parts.iter().for_each(|(_, theirs)| warnings.add(theirs));
-            return Ok(stream::iter(parts).map(move |(columns, _)| Ok(listed(columns, &warnings))).boxed());
+            return Ok(stream::iter(parts).map(move |part| Ok(listed(part, &warnings))).boxed());
         }
         List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
         List::Movements { from_block } => {
@@ -73,11 +73,12 @@ async fn parts(
         }
     };
     let warnings = service.wallets_warnings(&as_of, &subject).await?;
-    Ok(parts.map_ok(move |(columns, _)| listed(columns, &warnings)).boxed())
+    Ok(parts.map_ok(move |part| listed(part, &warnings)).boxed())
 }
 
-fn listed(columns: Vec<Cells>, warnings: &Warnings) -> Listed {
-    Listed { columns, wallet_events: [warnings.undecoded.wallet_events, warnings.unexplained.wallet_events] }
+fn listed((columns, own): (Vec<Cells>, Warnings), of_list: &Warnings) -> Listed {
+    let wallet_events = [of_list.undecoded.wallet_events, of_list.unexplained.wallet_events];
+    Listed { columns, wallet_events, negative_balances: own.negative_balances }
 }
 
 fn amounts<T>(rows: &[T], amount: fn(&T) -> Amount) -> Cells {

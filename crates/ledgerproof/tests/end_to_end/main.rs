@@ -36,6 +36,7 @@ mod tokens;
 mod transactions;
 mod tutorial;
 mod uploads;
+mod warnings;
 mod world;
 mod year_end;
 mod zones;

@@ -11,7 +11,7 @@ use std::process::Command;
 use tokio_postgres::{AsyncMessage, NoTls};
 
 const WARNED: &str = "Negative balances: 1. No balance can be below zero";
-const READ: &str = "The query read a negative balance";
+const READ: &str = "Negative balances: 1";
 
 /// Oak receives 100, and pays 110 to Elm at block 200.
 async fn overdrawn() -> Result<World> {
@@ -33,7 +33,7 @@ async fn overdrawn() -> Result<World> {
 }
 
 /// What a command prints, and what it says beside that.
-fn printed(world: &World, words: &[&str], format: &str) -> Result<[String; 2]> {
+pub fn printed(world: &World, words: &[&str], format: &str) -> Result<[String; 2]> {
     let mut command = Command::new(&world.turn.site.binary);
     command.args(words).args([
         "--format",
@@ -47,7 +47,7 @@ fn printed(world: &World, words: &[&str], format: &str) -> Result<[String; 2]> {
     Ok([output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
 }
 
-async fn notices(world: &World, sql: &str) -> Result<Vec<String>> {
+pub async fn notices(world: &World, sql: &str) -> Result<Vec<String>> {
     let (client, mut connection) = tokio_postgres::connect(&world.cluster.manifest.nodes[0].pg, NoTls).await?;
     let listening = tokio::spawn(async move {
         let mut all = Vec::new();

@@ -1,17 +1,17 @@
 //! What an exported file says of where its rows end.
 
-use crate::bound::{blocks_through, hash_and_time};
+use crate::bound::{blocks_within, hash_and_time};
 use crate::{QueryError, Snapshot, Stamp, threads::preemptible};
 use corvid::{B256, Height};
 use datafusion::{execution::SessionState, logical_expr::LogicalPlan};
 use serde::Serialize;
 use sql::exact::time::timestamp;
-use sql::watermark::{self, End, Ends};
+use sql::watermark::{self, Ends};
 use std::collections::BTreeSet;
 
 #[derive(Serialize)]
 pub(crate) struct Ending {
-    /// Its block is the last that the query reads. With that as its bound, the query gives the same rows.
+    /// Its block is the last that the query reads.
     #[serde(flatten)]
     pub stamp: Stamp,
     /// The bound that the query was answered at.
@@ -45,12 +45,9 @@ impl Ending {
         let (Some(horizon), Some(last)) = (snapshot.horizon, bound) else {
             return Ok(Self { stamp, bound, bound_hash, resume_after: None });
         };
-        let Ends { tables, first } = preemptible(async { watermark::ends(plan, horizon, state) }).await?;
+        let Ends { tables, first, .. } = preemptible(async { watermark::ends(plan, horizon, state) }).await?;
         let (view, store) = (&snapshot.view, &*snapshot.store);
-        let blocks_within = async |End { block, time }| {
-            let blocks = Height::try_from(block).map_or(0, |block| block.min(last) + 1);
-            if time == End::NONE.time { Ok(blocks) } else { blocks_through(view, store, blocks, time).await }
-        };
+        let blocks_within = |end| blocks_within(view, store, last, end);
         let mut blocks = if tables.is_empty() { last + 1 } else { 1 };
         for end in BTreeSet::from_iter(tables) {
             blocks = blocks.max(blocks_within(end).await?);

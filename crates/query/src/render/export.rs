@@ -7,7 +7,9 @@ use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::error::DataFusionError;
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use ledger::warning::Warning;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::{metadata::KeyValue, properties::WriterProperties};
 use parquet::{arrow::ArrowWriter, errors::ParquetError};
@@ -22,35 +24,41 @@ const ROW_GROUP_ROWS: usize = 128 << 10;
 const ROW_GROUP_BYTES: usize = 64 << 20;
 /// The parts of a file that may wait for its reader: one with the connection, two in the channel and one in hand.
 const WAITING_PARTS: usize = 4;
+/// Where the warnings come last, a CSV file's heading waits for so many rows, in case those are all.
+const ROWS_BEFORE_HEADING: usize = 10_000;
 
 impl Answer {
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
             let ending = (&mut self.ending).await?;
-            // The heading can warn only of what was read for the first rows. A later warning goes beside the next row.
-            let mut next = self.batches.try_next().await?;
-            let found = self.findings.warning().map(|it| format!("; {}", it.briefly())).unwrap_or_default();
-            let mut out = Csv::narrowed(
-                self.columns.fields().iter().map(|field| field.name()),
-                Some(ending.stamp),
-                &(ending.in_heading() + &found),
-            );
-            let (mut memory, mut has_warned) = (self.memory.hold(0), !found.is_empty());
-            while let Some(batch) = next {
+            let (come_last, mut memory) = (self.warnings.come_last, self.memory.hold(0));
+            let (mut batches, mut first, mut rows, mut bytes) = (self.batches.fuse(), Vec::new(), 0, 0);
+            while rows <= if come_last { ROWS_BEFORE_HEADING } else { 0 }
+                && let Some(batch) = batches.try_next().await?
+            {
+                (rows, bytes) = (rows + batch.num_rows(), bytes + batch.get_array_memory_size());
+                memory.grow_to(bytes);
+                first.push(Ok(batch));
+            }
+            let warnings = match come_last && rows > ROWS_BEFORE_HEADING {
+                true => "; any warnings are beside the last row".into(),
+                false => listed(self.warnings.take().await?, "; "),
+            };
+            let names = self.columns.fields().iter().map(|field| field.name());
+            let mut out = Csv::narrowed(names, Some(ending.stamp), &(ending.in_heading() + &warnings));
+            let (mut batches, mut last) = (stream::iter(first).chain(batches), None::<Vec<String>>);
+            while let Some(batch) = batches.try_next().await? {
+                let Some(last_row) = batch.num_rows().checked_sub(1) else { continue };
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
-                for row in 0..batch.num_rows() {
-                    let cells = columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" });
-                    if let Some(warning) = (row == 0 && !has_warned).then(|| self.findings.warning()).flatten() {
-                        out.row_with(cells, &format!("WARNING: {}", warning.briefly()));
-                        has_warned = true;
-                    } else {
-                        out.row(cells);
-                    }
-                }
+                let cells = |row| columns.iter().map(move |it| if it.is_valid(row) { it.value(row) } else { "" });
+                last.replace(cells(last_row).map(String::from).collect()).into_iter().for_each(|row| out.row(row));
+                (0..last_row).for_each(|row| out.row(cells(row)));
                 let part = out.take();
                 memory.grow_to(WAITING_PARTS * part.len());
                 sender.send(part).await.ok();
-                next = self.batches.try_next().await?;
+            }
+            if let Some(row) = last {
+                out.row_with(row, listed(self.warnings.take().await?, "; WARNING: ").trim_start_matches("; "));
             }
             sender.send(out.take()).await.ok();
             Ok(())
@@ -87,13 +95,18 @@ impl Answer {
                     sender.send(std::mem::take(out.inner_mut()).into()).await.ok();
                 }
             }
-            if let warnings @ [_, ..] = &self.warnings()[..] {
+            if let warnings @ [_, ..] = &self.warnings.lines(&self.bound).await?[..] {
                 out.append_key_value_metadata(KeyValue::new(WARNINGS_KEY.into(), serde_json::to_string(warnings).ok()));
             }
             sender.send(out.into_inner().map_err(failed)?.into()).await.ok();
             Ok(())
         })
     }
+}
+
+/// Briefly, with something `before` each.
+fn listed(warnings: Vec<Warning>, before: &str) -> String {
+    warnings.iter().map(|warning| format!("{before}{}", warning.briefly())).collect()
 }
 
 /// Whether Parquet has the type as it is.

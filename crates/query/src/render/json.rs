@@ -1,11 +1,11 @@
 //! Answers as JSON. Exact numbers are strings, since most parsers would round them. Integers are numbers, and
 //! so is what is made of integers alone and fits in 64 bits.
 
-use super::{Answer, text, type_name};
+use super::{Answer, Ending, text, type_name};
 use crate::QueryError;
-use crate::threads::run_within;
+use crate::threads::{run_on, run_within};
 use datafusion::arrow::array::{Array, ArrayRef, ListArray, StringArray};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt, future::pending};
 use serde::Serialize;
 use sql::exact::WHOLE;
 use std::time::Duration;
@@ -16,11 +16,23 @@ const MEMORY_ATTEMPTS: usize = 40;
 
 impl Answer {
     /// The whole body of a reply to `POST /v1/sql`.
-    pub async fn json(mut self) -> Result<Vec<u8>, QueryError> {
+    pub async fn json(self) -> Result<Vec<u8>, QueryError> {
+        self.json_with(None).await
+    }
+
+    /// The same with what a file of it would say of where its rows end.
+    pub async fn json_with_ending(mut self) -> Result<Vec<u8>, QueryError> {
+        let ending = run_on(&self.threads, std::mem::replace(&mut self.ending, pending().boxed())).await?;
+        self.json_with(Some(ending)).await
+    }
+
+    async fn json_with(mut self, ending: Option<Ending>) -> Result<Vec<u8>, QueryError> {
         #[derive(Serialize)]
         struct Head<'a> {
             #[serde(flatten)]
             bound: crate::Stamp,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            ending: Option<Ending>,
             columns: Vec<&'a str>,
             types: Vec<&'a str>,
         }
@@ -29,7 +41,7 @@ impl Answer {
             let (columns, types) =
                 self.columns.fields().iter().map(|field| (&**field.name(), type_name(field.data_type()))).unzip();
             let (mut out, mut memory) = (Vec::new(), self.memory.hold(0));
-            write_value(&Head { bound: self.bound, columns, types }, &mut out);
+            write_value(&Head { bound: self.bound, ending, columns, types }, &mut out);
             out.pop();
             out.extend(br#","rows":["#);
             while let Some(batch) = self.batches.try_next().await? {
@@ -51,7 +63,7 @@ impl Answer {
             }
             close(b']', &mut out);
             out.extend(br#","warnings":"#);
-            write_value(&self.warnings(), &mut out);
+            write_value(&self.warnings.lines(&self.bound).await?, &mut out);
             out.push(b'}');
             Ok(out)
         })

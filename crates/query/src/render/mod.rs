@@ -4,18 +4,17 @@ mod ending;
 mod export;
 mod json;
 
-pub use api::{Csv, csv_cell};
+pub use api::{Csv, csv_cell, inert, is_active};
 pub(crate) use ending::Ending;
 
 use crate::{QueryError, Stamp};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::BoxStream;
 use ledger::warning::{self, Warning};
 use sql::exact::type_name;
 use sql::exact::{convert::convert, is_ours, time::texts, zone::Zone};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Dropping it cancels the query. If the stream ends without an error, the answer is whole.
 pub struct Answer {
@@ -23,7 +22,7 @@ pub struct Answer {
     /// Tell [`crate::NUMERIC`], [`crate::ADDRESS`] and [`crate::HASH`] by their types, and read them with [`text`].
     pub columns: SchemaRef,
     pub batches: BoxStream<'static, Result<RecordBatch, QueryError>>,
-    pub findings: Findings,
+    pub warnings: Warnings,
     /// Only a file waits for it.
     pub(crate) ending: BoxFuture<'static, Result<Ending, QueryError>>,
     pub(crate) threads: tokio::runtime::Handle,
@@ -33,26 +32,23 @@ pub struct Answer {
     pub(crate) memory: admission::Account,
 }
 
-/// What a session has found in the rows that it has read so far, whether or not they are in its answer.
-#[derive(Clone, Default)]
-pub struct Findings {
-    negative_balance: Arc<AtomicBool>,
+/// An answer's warnings, beside those of its bound. They are the same whenever they are taken.
+#[derive(Default)]
+pub struct Warnings {
+    pub(crate) own: Option<BoxFuture<'static, Result<Vec<Warning>, QueryError>>>,
+    /// To take them before the last row would read a list of movements twice.
+    pub come_last: bool,
 }
 
-impl Findings {
-    pub(crate) fn note_negative_balance(&self) {
-        self.negative_balance.store(true, Relaxed);
+impl Warnings {
+    /// Gives them once, and none after that.
+    pub async fn take(&mut self) -> Result<Vec<Warning>, QueryError> {
+        OptionFuture::from(self.own.take()).await.unwrap_or(Ok(Vec::new()))
     }
 
-    pub fn warning(&self) -> Option<Warning> {
-        self.negative_balance.load(Relaxed).then_some(Warning::ReadNegativeBalance)
-    }
-}
-
-impl Answer {
-    /// They are all known once its rows have ended.
-    fn warnings(&self) -> Vec<String> {
-        warning::lines(warning::of_bound(&self.bound).into_iter().chain(self.findings.warning()))
+    /// In words, after those of the bound.
+    async fn lines(&mut self, bound: &Stamp) -> Result<Vec<String>, QueryError> {
+        Ok(warning::lines(warning::of_bound(bound).into_iter().chain(self.take().await?)))
     }
 }
 

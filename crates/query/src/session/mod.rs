@@ -12,7 +12,7 @@ use crate::engine::{QueryClass, Share};
 use crate::supervision::Supervisor;
 use crate::tables::{Tables, index::Index};
 use crate::threads::run_on;
-use crate::{CATALOG, Engine, Extra, Findings, QueryError, SCHEMA, Snapshot, Zone};
+use crate::{CATALOG, Engine, Extra, QueryError, SCHEMA, Snapshot, Zone};
 use admission::{Account, Held, Turn};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{
@@ -70,7 +70,6 @@ pub struct Session {
     state: Arc<OnceLock<SessionState>>,
     zone: Zone,
     hex_is_text: bool,
-    findings: Findings,
 }
 
 impl Session {
@@ -79,8 +78,8 @@ impl Session {
         let memory = share.memory.for_request();
         let tables =
             Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default(), guessed: Default::default() });
-        let (catalog, state, zone, findings) = Default::default();
-        let session = Self { engine, share, memory, tables, catalog, state, zone, hex_is_text: false, findings };
+        let (catalog, state, zone) = Default::default();
+        let session = Self { engine, share, memory, tables, catalog, state, zone, hex_is_text: false };
         session.add_schema(SCHEMA, session.tables.clone());
         session
     }
@@ -110,7 +109,6 @@ impl Session {
                     snapshot: self.snapshot().clone(),
                     user: self.tables.user.clone(),
                     memory: self.memory.clone(),
-                    findings: self.findings.clone(),
                 };
                 index.functions().into_iter().for_each(|(name, function)| state.register_udtf(name, function));
             }
@@ -135,7 +133,7 @@ impl Session {
     }
 
     pub fn add_table(&self, Extra { name, rows, guessed, .. }: Extra) -> Result<(), QueryError> {
-        if self.tables.holder_of(&name).is_some() {
+        if !self.tables.is_free(&name) {
             return invalid!("there is a table named {name} already");
         }
         self.tables.guessed.lock().extend(guessed);

@@ -2,6 +2,7 @@
 
 use super::plan_cache::{Cached, LookUp};
 use super::{Session, Sql};
+use crate::tables::index::Findings;
 use crate::threads::{preemptible, run_on, run_within};
 use crate::{Param, ParamType, QueryError, Snapshot, exec::finished};
 use admission::{Held, Turn};
@@ -36,6 +37,8 @@ pub(super) struct Planned {
     pub reads_present: bool,
     /// Whether later blocks cannot change what it reads of the chain.
     pub is_final: bool,
+    /// Unless it calls no function of the holdings index.
+    pub findings: Option<Arc<Findings>>,
     pub memory: Held,
 }
 
@@ -48,7 +51,7 @@ impl Planned {
     ) -> Result<Self, QueryError> {
         let physical = state.query_planner().create_physical_plan(&finished(&logical)?, state).await?;
         let columns = shown(&numerics::results(&logical));
-        let (is_explained, is_look_up, is_shallow, reads_present, is_final) = Default::default();
+        let (is_explained, is_look_up, is_shallow, reads_present, is_final, findings) = Default::default();
         Ok(Self {
             written,
             logical,
@@ -59,6 +62,7 @@ impl Planned {
             is_shallow,
             reads_present,
             is_final,
+            findings,
             memory,
         })
     }
@@ -189,8 +193,9 @@ impl Session {
                 Cached { bytes: size::planning_bytes(&written)?, written: written.clone(), optimized: logical.clone() };
             is_look_up = self.engine.plans.insert(look_up, plans).is_some();
         }
+        let findings = if is_explained { None } else { Findings::of(&written, &logical, self.state()).await? };
         let planned = Planned::new(written, logical, self.state(), memory).await?;
-        Ok(Planned { is_explained, is_look_up, reads_present, is_final, ..planned })
+        Ok(Planned { is_explained, is_look_up, reads_present, is_final, findings, ..planned })
     }
 
     /// Gives whether the answer is final.

@@ -4,8 +4,9 @@ use super::company::{Alone, Member};
 use super::{Session, Sql, planning::Planned};
 use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
 use crate::exec::{bare_context, barriers, finished};
-use crate::render::Ending;
+use crate::render::{Ending, Warnings};
 use crate::supervision::{Running, Supervisor};
+use crate::tables::index::Findings;
 use crate::threads::{preemptible, produce_on, run_on, run_within};
 use crate::{Answer, Param, QueryError, Stamp, engine::QueryClass, memory::Pool, tables::scan::work};
 use admission::Turn;
@@ -52,6 +53,7 @@ impl Session {
             is_shallow,
             reads_present,
             is_final,
+            findings,
             memory,
         } = planned;
         let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
@@ -73,6 +75,7 @@ impl Session {
         let (running, threads) = (run.running(class, turn), class.threads.handle.clone());
         // A late look-up is waiting for a busy node or archive. Beginning it again would add to their load.
         let quick_time = if is_look_up { engine.config.time_limit } else { engine.config.quick_time };
+        let warnings = findings.map(|findings| self.warnings(findings, supervisor.clone())).unwrap_or_default();
         let supervising = if is_small { Handle::current() } else { engine.quick.threads.handle.clone() };
         let batches = produce_on(&supervising, |sender| {
             let threads = if is_small { supervising.clone() } else { threads.clone() };
@@ -94,17 +97,19 @@ impl Session {
         let bound = Stamp { certified, is_final: certified && is_final, ..self.snapshot().stamp };
         let session = self.clone();
         let ending = async move { Ending::of(bound, &written, session.snapshot(), &session.share.state).await }.boxed();
-        Ok(Answer {
-            bound,
-            columns,
-            batches,
-            findings: self.findings.clone(),
-            ending,
-            threads,
-            is_small,
-            json_bytes,
-            memory,
-        })
+        Ok(Answer { bound, columns, batches, warnings, ending, threads, is_small, json_bytes, memory })
+    }
+
+    /// Whatever the statement has left unread by then is read in a turn of its own.
+    fn warnings(&self, findings: Arc<Findings>, supervisor: Supervisor) -> Warnings {
+        let (session, come_last) = (self.clone(), findings.is_long);
+        let own = async move {
+            if !findings.is_complete() {
+                session.in_turn(&session.engine.quick, &supervisor, findings.clone().complete()).await?;
+            }
+            Ok(findings.warnings())
+        };
+        Warnings { own: Some(own.boxed()), come_last }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The table `breaks`: every register's, as they stand now. Under a closed period, they are those of its package.
 
-use super::registries::{FUND, bytes, integers, lazy_by_filters, texts};
+use super::registries::{FUND, bytes, integers, lazy, texts};
 use super::selection;
 use crate::{QueryError, Snapshot};
 use datafusion::arrow::array::{ArrayRef, TimestampMicrosecondArray};
@@ -12,8 +12,6 @@ use ledger::{PeriodName, User, View};
 use sql::exact::{ADDRESS, HASH, NUMERIC};
 use std::{collections::BTreeSet, sync::Arc};
 use workpapers::{Finding, Row};
-
-pub(crate) const NAME: &str = "breaks";
 
 /// Gives the breaks that a user may see in a view: of some funds, or of all. It may be called on any runtime.
 pub type BreaksSource = Arc<
@@ -80,5 +78,5 @@ pub(crate) fn table(snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TablePro
         let rows = source(view.clone(), user.clone(), funds, period);
         rows.map(|rows| rows.map(|rows| columns().map(|(.., column)| column(&rows)).into())).boxed()
     };
-    Some(lazy_by_filters(&columns().map(|(name, data_type, _)| (name, data_type)), Box::new(make)))
+    Some(lazy(&columns().map(|(name, data_type, _)| (name, data_type)), Box::new(make)))
 }

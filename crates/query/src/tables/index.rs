@@ -1,16 +1,18 @@
 //! The functions that read the holdings index: balances, statements and movements, for the funds that a user may see.
 
 mod calls;
+mod findings;
 
-use super::registries::{batch, bytes, integers, lazy, texts};
-use crate::threads::{each_on, forward, produce_on, run_on};
-use crate::{Ask, At, Bound, Edge, Every, Extent, Findings, QueryError, Snapshot};
+pub(crate) use findings::Findings;
+
+use super::registries::{batch, bytes, integers, texts};
+use crate::threads::{each_on, forward, produce_on};
+use crate::{Ask, At, Bound, Edge, Every, Extent, QueryError, Snapshot};
 use admission::{Account, Held};
 use corvid::{Address, Height};
 use datafusion::arrow::array::{
-    ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder, TimestampMillisecondArray,
+    ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder, TimestampMillisecondArray,
 };
-use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
@@ -26,7 +28,7 @@ use sql::tables::{FUNCTIONS, Function, Kind};
 use sql::{error::invalid, exact, watermark::End};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 /// Each wallet is a look-up in the events, so a call may ask for no more than this, times its moments.
@@ -42,14 +44,14 @@ const MOVEMENT_LISTS_AT_ONCE: usize = 2;
 const MOVEMENT_PAGES_AT_ONCE: usize = PARTITIONS * MOVEMENT_LISTS_AT_ONCE;
 
 /// Whose rows are wanted.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Owner {
     Fund(String),
     Wallet(Address),
 }
 
 /// A list of one owner's rows, through a bound.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum List {
     Balances,
     Statement { from_block: Height },
@@ -109,6 +111,8 @@ pub struct Listed {
     pub columns: Vec<Cells>,
     /// How many undecoded events, and how many unexplained, name the owner's wallets through the bound.
     pub wallet_events: [u64; 2],
+    /// This part's share of the balances that are below zero, which may have no row. Movements go by their marks alone.
+    pub negative_balances: u64,
 }
 
 /// Whatever answers from the holdings index. A list has at least one part, which may have no rows. Its rows come
@@ -146,16 +150,25 @@ impl List {
             }
         };
         let marks = vec![("undecoded", Boolean), ("unexplained", Boolean), (NEGATIVE, Boolean)];
-        let key = if let List::Movements { .. } = self { vec![("movement_id", Utf8)] } else { Vec::new() };
+        let key = if self.is_of_movements() { vec![("movement_id", Utf8)] } else { Vec::new() };
         [vec![("token", ADDRESS)], own, marks, key].concat()
     }
 
-    /// The place of [`NEGATIVE`] among its fields. In a table, [`WALLET_EVENTS`] stand just before it.
-    fn negative_at(self) -> usize {
-        self.fields().iter().position(|field| field.0 == NEGATIVE).expect("every list has it")
+    /// The place of a field that every list has.
+    fn place_of(self, name: &str) -> usize {
+        self.fields().iter().position(|field| field.0 == name).expect("every list has it")
+    }
+
+    fn is_of_movements(self) -> bool {
+        matches!(self, List::Movements { .. })
+    }
+
+    fn at_once(self) -> usize {
+        if self.is_of_movements() { MOVEMENT_LISTS_AT_ONCE } else { LISTS_AT_ONCE }
     }
 }
 
+/// In a table, [`WALLET_EVENTS`] stand just before it.
 const NEGATIVE: &str = "negative";
 
 const WALLET_EVENTS: [(&str, DataType); 2] = [("undecoded_events", Int64), ("unexplained_events", Int64)];
@@ -169,7 +182,6 @@ pub(crate) struct Index {
     pub snapshot: Snapshot,
     pub user: User,
     pub memory: Account,
-    pub findings: Findings,
 }
 
 impl fmt::Debug for Index {
@@ -242,26 +254,18 @@ struct Call {
     moments: Vec<Option<Edge>>,
     /// Cuts the period into intervals, each of which has a list.
     every: Option<Every>,
+    /// Those of its statement, once that is planned.
+    findings: Arc<OnceLock<Weak<Findings>>>,
 }
 
 impl TableFunctionImpl for IndexFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let call = self.call(args.exprs())?;
-        if self.function != Function::Holdings {
-            return Ok(Kind::Index { is_one_list: call.is_one_list(), end: call.own_end() }.table(call));
-        }
-        let (fields, call) = (call.fields(), Arc::new(call));
-        // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
-        Ok(lazy(Kind::Holdings, &fields, move || {
-            let parts = call.clone().rows(0).try_collect::<Vec<_>>();
-            let (parts, width) = (run_on(&call.index.home, parts), call.fields().len());
-            async move {
-                let parts = parts.await?;
-                let column =
-                    |nth: usize| concat(&parts.iter().map(|part| part.columns[nth].as_ref()).collect::<Vec<_>>());
-                Ok((0..width).map(column).collect::<Result<_, _>>()?)
-            }
-        }))
+        let kind = match self.function {
+            Function::Holdings => Kind::Holdings,
+            _ => Kind::Index { is_one_list: call.is_one_list(), end: call.own_end() },
+        };
+        Ok(kind.table(call))
     }
 }
 
@@ -276,6 +280,7 @@ impl IndexFunction {
             moments: Vec::new(),
             // It decides a statement's columns, which must be known before its value is.
             every: (*function == Function::Statement && args.len() == 4).then_some(Every::Month),
+            findings: Arc::default(),
         };
         if args.iter().any(|arg| matches!(arg, Expr::Placeholder(_))) {
             return Ok(call);
@@ -319,6 +324,7 @@ impl IndexFunction {
 }
 
 /// One list to be read, and what its rows say of it.
+#[derive(Clone)]
 struct Job {
     bound: Bound,
     as_of: Option<String>,
@@ -375,7 +381,7 @@ impl Call {
             _ => vec![("fund", Utf8), ("wallet", ADDRESS), ("as_of", Utf8), ("block", Int64)],
         };
         let own = self.list(0).fields();
-        let (before, after) = own.split_at(self.list(0).negative_at());
+        let (before, after) = own.split_at(self.list(0).place_of(NEGATIVE));
         [&keys, before, &WALLET_EVENTS, after].concat()
     }
 
@@ -431,7 +437,7 @@ impl Call {
     fn rows(self: Arc<Self>, partition: usize) -> BoxStream<'static, Result<Part, QueryError>> {
         let lists = async move {
             let jobs = self.jobs().await?.into_iter().skip(partition).step_by(PARTITIONS);
-            let at_once = if self.function == Function::Movements { MOVEMENT_LISTS_AT_ONCE } else { LISTS_AT_ONCE };
+            let at_once = self.list(0).at_once();
             let read = move |job| each_on(self.index.home.clone(), self.clone().parts(job));
             Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(at_once, read))
         };
@@ -441,6 +447,10 @@ impl Call {
     fn parts(self: Arc<Self>, job: Job) -> BoxStream<'static, Result<Part, QueryError>> {
         let Index { source, memory, .. } = &*self.index;
         let parts = source.list(job.bound.clone(), job.owner.clone(), job.list, memory.clone());
+        let parts = match self.findings.get().and_then(Weak::upgrade) {
+            Some(findings) => findings.noting(&job, parts),
+            None => parts,
+        };
         let next = stream::try_unfold((self, job, parts), async |(call, job, mut parts)| {
             let is_paged = call.function == Function::Movements;
             let _place = if is_paged { call.pages.clone().acquire_owned().await.ok() } else { None };
@@ -453,7 +463,7 @@ impl Call {
         next.boxed()
     }
 
-    fn columns(&self, job: &Job, Listed { columns, wallet_events }: Listed) -> Vec<ArrayRef> {
+    fn columns(&self, job: &Job, Listed { columns, wallet_events, .. }: Listed) -> Vec<ArrayRef> {
         let rows = columns[0].0.len();
         let wallet = if let Owner::Wallet(wallet) = job.owner { Some(wallet) } else { None };
         let key = |&(name, _): &(&str, DataType)| match name {
@@ -466,10 +476,7 @@ impl Call {
         let keys = fields[..fields.len() - columns.len() - WALLET_EVENTS.len()].iter().map(key);
         let counts = wallet_events.map(|count| integers(repeat_n(Some(count), rows)));
         let mut before = Vec::from_iter(columns.into_iter().map(|cells| cells.0));
-        let after = before.split_off(job.list.negative_at());
-        if after[0].as_boolean().has_true() {
-            self.index.findings.note_negative_balance();
-        }
+        let after = before.split_off(job.list.place_of(NEGATIVE));
         keys.chain(before).chain(counts).chain(after).collect()
     }
 }

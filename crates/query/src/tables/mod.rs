@@ -23,8 +23,10 @@ use datafusion::catalog::{SchemaProvider, TableProvider};
 use datafusion::common::Result;
 use ledger::User;
 use parking_lot::Mutex;
+use segment::OtherTable;
 use sql::{guessed_text::GuessedText, tables::Kind};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt, sync::Arc};
 
 /// The schema `public`. A table is made when a query names it.
 pub(crate) struct Tables {
@@ -36,17 +38,19 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
+    /// A request's own table comes first, and then an event's. Only an ABI of 0.7.0 or earlier can have taken another's name.
     pub fn get(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
-        self.holder_of(name).or_else(|| (name == breaks::NAME).then(|| breaks::table(&self.snapshot, &self.user))?)
-    }
-
-    /// The table that keeps its name from any other. `breaks` gives way to an event's or a user's own, as those came first.
-    pub fn holder_of(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
         let chain = || {
             Some(Kind::Chain.table(ChainTable::new(self.snapshot.clone(), self.snapshot.decoder.table(name)?.clone())))
         };
         let extra = self.extra.lock().get(name).cloned();
-        extra.or_else(|| registries::table(name, &self.snapshot, &self.user)).or_else(chain)
+        extra.or_else(chain).or_else(|| registries::table(OtherTable::named(name)?, &self.snapshot, &self.user))
+    }
+
+    /// Whether a request may bring a table of this name. Users had their own `breaks` before there was a built-in one.
+    pub fn is_free(&self, name: &str) -> bool {
+        let is_taken = self.extra.lock().contains_key(name) || self.snapshot.decoder.table(name).is_some();
+        !is_taken && (name == OtherTable::Breaks.name() || self.get(name).is_none())
     }
 }
 
@@ -60,9 +64,10 @@ impl fmt::Debug for Tables {
 impl SchemaProvider for Tables {
     fn table_names(&self) -> Vec<String> {
         let chain = self.snapshot.decoder.tables().iter().map(|table| table.name.clone());
-        let has_breaks = self.snapshot.breaks.is_some() && self.holder_of(breaks::NAME).is_none();
-        let registries = registries::NAMES.into_iter().chain(has_breaks.then_some(breaks::NAME));
-        chain.chain(registries.map(String::from)).chain(self.extra.lock().keys().cloned()).collect()
+        let others = OtherTable::ALL.map(OtherTable::name).into_iter().filter(|name| self.get(name).is_some());
+        let (others, mut seen) = (Vec::from_iter(others.map(String::from)), BTreeSet::new());
+        let all = chain.chain(others).chain(Vec::from_iter(self.extra.lock().keys().cloned()));
+        all.filter(|name| seen.insert(name.clone())).collect()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {

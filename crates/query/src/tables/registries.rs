@@ -13,12 +13,12 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, T
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, future::BoxFuture};
 use ledger::User;
+use segment::OtherTable;
 use sql::exact::convert::{convert, strict_cast};
 use sql::exact::{ADDRESS, HASH, NUMERIC};
 use sql::tables::Kind;
 use std::{fmt, sync::Arc};
 
-pub(crate) const NAMES: [&str; 3] = ["funds", "tokens", "gaps"];
 pub(super) const FUND: &str = "fund";
 
 /// More rows than this are not held in memory at once. `GET /v1/gaps` pages through any number.
@@ -35,18 +35,7 @@ struct Lazy {
 
 type Maker = dyn Fn(&[Expr]) -> BoxFuture<'static, Columns> + Send + Sync;
 
-pub(super) fn lazy<F>(
-    kind: Kind,
-    fields: &[(&str, DataType)],
-    columns: impl Fn() -> F + Send + Sync + 'static,
-) -> Arc<dyn TableProvider>
-where
-    F: Future<Output = Columns> + Send + 'static,
-{
-    kind.table(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
-}
-
-pub(super) fn lazy_by_filters(fields: &[(&str, DataType)], columns: Box<Maker>) -> Arc<dyn TableProvider> {
+pub(super) fn lazy(fields: &[(&str, DataType)], columns: Box<Maker>) -> Arc<dyn TableProvider> {
     Kind::Registry.table(Lazy { schema: schema(fields), columns })
 }
 
@@ -123,7 +112,7 @@ pub(crate) fn reads_present(plan: &LogicalPlan) -> Result<bool> {
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             // A recursive query may have that name too.
-            reads |= ["gaps", super::breaks::NAME].contains(&scan.table_name.table())
+            reads |= matches!(OtherTable::named(scan.table_name.table()), Some(OtherTable::Gaps | OtherTable::Breaks))
                 && Kind::of(scan) == Some(Kind::Registry);
         }
         Ok(TreeNodeRecursion::Continue)
@@ -133,12 +122,12 @@ pub(crate) fn reads_present(plan: &LogicalPlan) -> Result<bool> {
 
 type Registry = fn(&Snapshot, &User, &[Expr]) -> Columns;
 
-pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
+pub(crate) fn table(table: OtherTable, snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
     use DataType::{Int64, Utf8};
-    let (fields, columns): (&[_], Registry) = match name {
-        "funds" => (&[(FUND, Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
-        "tokens" => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
-        "gaps" => {
+    let (fields, columns): (&[_], Registry) = match table {
+        OtherTable::Funds => (&[(FUND, Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
+        OtherTable::Tokens => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
+        OtherTable::Gaps => {
             let fields = [
                 ("block", Int64),
                 ("tx_index", Int64),
@@ -149,13 +138,15 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
                 ("note", Utf8),
             ];
             let snapshot = snapshot.clone();
-            return Some(lazy(Kind::Registry, &fields, move || gaps(snapshot.clone())));
+            return Some(lazy(&fields, Box::new(move |_| gaps(snapshot.clone()).boxed())));
         }
-        _ => return None,
+        OtherTable::Breaks => return super::breaks::table(snapshot, user),
+        // It comes with a request.
+        OtherTable::Books => return None,
     };
     let (snapshot, user) = (snapshot.clone(), user.clone());
     let columns = move |filters: &[Expr]| std::future::ready(columns(&snapshot, &user, filters)).boxed();
-    Some(lazy_by_filters(fields, Box::new(columns)))
+    Some(lazy(fields, Box::new(columns)))
 }
 
 fn funds(snapshot: &Snapshot, user: &User, filters: &[Expr]) -> Columns {
@@ -232,6 +223,11 @@ impl Extra {
         columns.iter_mut().for_each(Array::shrink_to_fit);
         let schema =
             schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC), ("token_id", NUMERIC)]);
-        Ok(Self { name: "books".into(), rows: batch(schema, columns)?, unless_named: None, guessed: Vec::new() })
+        Ok(Self {
+            name: OtherTable::Books.name().into(),
+            rows: batch(schema, columns)?,
+            unless_named: None,
+            guessed: Vec::new(),
+        })
     }
 }

@@ -46,12 +46,12 @@ impl HoldingsSource for OneTokenEach {
         _: List,
         _: admission::Account,
     ) -> BoxStream<'static, Result<Listed, QueryError>> {
-        let token = Cells::bytes([EDGE.parse::<Address>().ok()].into_iter());
+        let token = Cells::addresses(EDGE.parse::<Address>().into_iter());
         let amount = Cells::texts([Some(format!("-{}", bound.block))].into_iter());
         let no_item = Cells::texts([None::<String>].into_iter());
         let marks = [false, true, true].map(|mark| Cells::flags([mark].into_iter()));
         let columns = [token, amount, no_item].into_iter().chain(marks).collect();
-        Box::pin(futures::stream::iter([Ok(Listed { columns, wallet_events: [2, 3] })]))
+        Box::pin(futures::stream::iter([Ok(Listed { columns, wallet_events: [2, 3], negative_balances: 1 })]))
     }
 }
 

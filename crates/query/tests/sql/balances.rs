@@ -55,7 +55,7 @@ impl HoldingsSource for Uneven {
         let columns = self.rows(&owner, list);
         let later = async {
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..4))).await;
-            Ok(Listed { columns, wallet_events: [0, 0] })
+            Ok(Listed { columns, wallet_events: [0, 0], negative_balances: 0 })
         };
         stream::once(later).boxed()
     }

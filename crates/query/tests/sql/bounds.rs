@@ -147,10 +147,11 @@ async fn parameters_are_limits_too() {
 }
 
 #[tokio::test]
-async fn at_cuts_a_larger_limit_but_does_not_excuse_one_past_w() {
+async fn at_cuts_a_larger_limit_of_the_figures_so_far_but_does_not_excuse_one_past_w() {
     let cluster = Cluster::strict().await;
-    let answer = cluster.ask("select max(block) from blocks where block <= 400", at(100)).await.unwrap();
-    assert_eq!((&answer["rows"], &answer["block"]), (&json!([[100]]), &json!(100)));
+    let early = Ask { so_far: true, ..at(100) };
+    let answer = cluster.ask("select max(block) from blocks where block <= 400", early).await.unwrap();
+    assert_eq!([&answer["rows"], &answer["block"], &answer["final"]], [&json!([[100]]), &json!(100), &json!(false)]);
     assert_eq!(cluster.outcome("select 1 from blocks where block <= 600", at(100)).await, "past_watermark");
 }
 

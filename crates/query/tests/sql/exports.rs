@@ -6,7 +6,7 @@ use futures::{TryStreamExt, stream::BoxStream};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use query::{Ask, QueryError};
 
-async fn whole(parts: BoxStream<'static, Result<Bytes, QueryError>>) -> Result<Vec<u8>, QueryError> {
+pub async fn whole(parts: BoxStream<'static, Result<Bytes, QueryError>>) -> Result<Vec<u8>, QueryError> {
     Ok(parts.try_collect::<Vec<_>>().await?.concat())
 }
 
@@ -87,9 +87,10 @@ async fn an_export_names_the_last_block_that_it_reads_and_where_to_resume() {
         assert_eq!(ends_of(&cluster, &sql, Ask::default()).await, (block, resume_after), "{sql}");
         let count =
             async |ask| cluster.ask(&format!("select count(*) from ({sql}) t"), ask).await.unwrap()["rows"].take();
-        assert_eq!(count(at(block)).await, count(Ask::default()).await, "{sql}");
+        assert_eq!(count(Ask { so_far: true, ..at(block) }).await, count(Ask::default()).await, "{sql}");
     }
-    assert_eq!(ends_of(&cluster, "select * from blocks where block <= 100", at(50)).await, (50, Some(50)));
+    let early = Ask { so_far: true, ..at(50) };
+    assert_eq!(ends_of(&cluster, "select * from blocks where block <= 100", early).await, (50, Some(50)));
 }
 
 /// Each stops before the end of block 400.

@@ -77,6 +77,14 @@ pub fn provisional() -> Ask {
     Ask { provisional: true, ..Ask::default() }
 }
 
+/// The answer that `sql` got from a node while W was `block`.
+pub async fn when(node: &Node, sql: &str, block: u64) -> Result<Answer, QueryError> {
+    let mut snapshot = node.engine.pin(at(block)).await?;
+    let (time, stated) = (header(block).time, sql::watermark::Stated::Nothing);
+    snapshot.horizon = Some(query::Horizon { block, time, time_falls: false, bound: None, stated });
+    node.engine.session(snapshot, &user(None)).run(sql, Vec::new()).await
+}
+
 pub fn so_far() -> Ask {
     Ask { so_far: true, ..Ask::default() }
 }

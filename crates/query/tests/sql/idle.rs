@@ -38,7 +38,11 @@ impl HoldingsSource for OneSlot {
         let listed = async move {
             let _slot = slots.acquire().await;
             sleep(Duration::from_millis(1)).await;
-            Ok(Listed { columns: list.fields().into_iter().map(column).collect(), wallet_events: [0, 0] })
+            Ok(Listed {
+                columns: list.fields().into_iter().map(column).collect(),
+                wallet_events: [0, 0],
+                negative_balances: 0,
+            })
         };
         stream::once(listed).boxed()
     }

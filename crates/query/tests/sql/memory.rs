@@ -78,10 +78,14 @@ impl HoldingsSource for Pages {
             sleep(Duration::from_millis(5)).await;
             now.fetch_sub(1, Relaxed);
             let column = |(name, _): (&str, _)| match name {
-                "negative" => Cells::flags(std::iter::repeat_n(false, rows)),
+                "undecoded" | "unexplained" | "negative" => Cells::flags(std::iter::repeat_n(false, rows)),
                 _ => Cells::texts(std::iter::repeat_n(None::<u8>, rows)),
             };
-            Ok(Listed { columns: list.fields().into_iter().map(column).collect(), wallet_events: [0, 0] })
+            Ok(Listed {
+                columns: list.fields().into_iter().map(column).collect(),
+                wallet_events: [0, 0],
+                negative_balances: 0,
+            })
         };
         stream::once(page).boxed()
     }

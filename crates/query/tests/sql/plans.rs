@@ -65,7 +65,7 @@ async fn a_kept_plan_keeps_no_view() {
 async fn a_table_in_a_later_branch_is_read_at_each_questions_own_bound() {
     let cluster = Cluster::new().await;
     for block in [30, 20] {
-        let snapshot = cluster.engine().pin(at(block)).await.unwrap();
+        let snapshot = cluster.engine().pin(Ask { so_far: true, ..at(block) }).await.unwrap();
         let session = cluster.engine().session(snapshot, &user(None));
         let answer = async |sql: &str| to_json(session.run(sql, Vec::new()).await.unwrap()).await.unwrap();
         let sql = "values (10), (25) except select block from blocks where block >= 0";

@@ -27,7 +27,7 @@ export const POSITION_COLUMN = {
     ),
 };
 
-/** @typedef {{ answer: Stamp & Record<string, any>, rows: any[] }} Fetched */
+/** @typedef {{ answer: Stamp & Record<string, any>, rows: any[], total?: number }} Fetched */
 
 /** A warning that has a count, which stands between its first two parts. */
 const COUNTED = /^([^:]*: )(\d+)(\. .*)$/;
@@ -56,7 +56,7 @@ function addWarnings(answer, earlier) {
 }
 
 /**
- * One token's list also has the warnings of its holding, so that every tab gives the same.
+ * Adds the warnings of all pages, or those of the holding whose list it is, so that every page and tab gives the same.
  * @type {(answer: Fetched["answer"], held: Answer) => Fetched["answer"]}
  */
 const withWarningsOf = (answer, { undecoded, unexplained, warnings }) => ({
@@ -70,7 +70,7 @@ const withWarningsOf = (answer, { undecoded, unexplained, warnings }) => ({
  * Shows one page at a time, as `draw` draws it.
  * @param {HTMLElement} panel
  * @param {{ call: string, name: string, limit?: number, labels: string[], addsUp?: boolean }} list `name` is the field with
- *   the rows. With `addsUp`, a page shows the earlier pages' warnings too.
+ *   the rows. With `addsUp`, a page shows the earlier pages' warnings too. Otherwise it shows those of all pages.
  * @param {Question} question
  * @param {AbortSignal} page
  * @param {(fetched: Fetched & { before: number, turns: HTMLButtonElement[] }, signal: AbortSignal) => Child} draw
@@ -80,6 +80,8 @@ function inPages(panel, { call, name, limit, labels, addsUp }, question, page, d
   const pages = [];
   /** @type {Answer | undefined} */
   let held;
+  /** @type {(Answer & { rows: number }) | undefined} */
+  let totals;
 
   async function fetchPage(/** @type {number} */ nth, /** @type {AbortSignal} */ signal) {
     /** @type {Params} */
@@ -91,12 +93,17 @@ function inPages(panel, { call, name, limit, labels, addsUp }, question, page, d
       const { fund, wallet, token, provisional } = question;
       if (addsUp && token && (fund || wallet))
         held ??= await get("holdings", { params: { fund, wallet, token, provisional, ...pinned(answer) }, signal });
+      if (!addsUp && answer.next)
+        totals ??= await get(call, { params: { ...question, ...pinned(answer), totals: true }, signal });
       if (earlier && addsUp) addWarnings(answer, earlier);
       earlier = answer;
       if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name] };
       params = { cursor: answer.next };
     }
-    return held ? { ...pages[nth], answer: withWarningsOf(pages[nth].answer, held) } : pages[nth];
+    const whole = held ?? totals;
+    return whole
+      ? { ...pages[nth], answer: withWarningsOf(pages[nth].answer, whole), total: totals?.rows }
+      : pages[nth];
   }
 
   /** @type {(nth: number, pressed?: number) => Promise<void>} The button that was `pressed` keeps the focus. */
@@ -196,13 +203,13 @@ export function tokenPages(panel, list, question, page, draw) {
     question.token || question.every ? undefined : MOST_TOKENS,
     ["Earlier tokens", "Later tokens"],
   ];
-  inPages(panel, { ...list, limit, labels }, question, page, ({ answer, rows, before, turns }, signal) => {
+  inPages(panel, { ...list, limit, labels }, question, page, ({ answer, rows, total, before, turns }, signal) => {
     const extent =
       turns.some((turn) => !turn.disabled) &&
       notice(
         "warning",
-        `These are only tokens ${span(before + 1, before + rows.length)}, in order of address`,
-        "The search and the warnings cover no others. “Only this token” finds any.",
+        `These are only tokens ${span(before + 1, before + rows.length)} of ${count(total ?? 0)}, in order of address`,
+        "The warnings are of them all, but the search covers no others. “Only this token” finds any.",
         h("div", { class: "buttons" }, ...turns),
       );
     return draw({ answer, rows: bySymbol(rows), extent: extent || onlyToken(answer, question) }, signal);

@@ -4,7 +4,7 @@ import { get, getFileWithHeaders } from "./api.js";
 import { boundFields, bounded, markWhileEdited, pinned } from "./bound.js";
 import { button, fill, form, h, submitButton } from "./dom.js";
 import { saveExport } from "./export.js";
-import { plural, visible } from "./format.js";
+import { count, plural, visible } from "./format.js";
 import { remember } from "./route.js";
 import { sqlFiles, tablesAsRead } from "./sqlfiles.js";
 import { cancel, empty, load } from "./states.js";
@@ -82,7 +82,7 @@ async function listTables(signal) {
 async function run(request, signal) {
   const started = performance.now();
   /** @type {SqlAnswer & { tables?: import("./sqlfiles.js").TableSummary[] }} */
-  const answer = await get("sql", { body: JSON.stringify(request), signal });
+  const answer = await get("sql", { body: JSON.stringify({ ...request, with_ending: true }), signal });
   const took = `${plural(answer.rows.length, "row")} in ${((performance.now() - started) / 1000).toFixed(2)} s`;
   /** @type {Column<unknown[]>[]} */
   const columns = answer.columns.map((name, nth) => ({
@@ -100,7 +100,13 @@ async function run(request, signal) {
   const rows = pagedTable({ name: "result", columns, rows: answer.rows, none: "The query gave no rows.", tools });
   rows.element.classList.add("result");
   return bounded(
-    { ...answer, readsPresent: !answer.certified && !request.provisional },
+    { ...answer, ...answer.ending, readsPresent: !answer.certified && !request.provisional },
+    answer.ending.block !== answer.block &&
+      h(
+        "p",
+        { class: "remark" },
+        `The query reads no later block. It was answered at block ${count(answer.block ?? 0)}.`,
+      ),
     outcome,
     rows.element,
     tablesAsRead(answer.tables),

@@ -112,11 +112,11 @@ test("a fund with more tokens than a page is fetched a page at a time", async ()
   await page.route(/limit=10000/, (route) => route.continue({ url: route.request().url().replace("=10000", "=1") }));
   for (const tab of ["holdings", "statement"]) {
     await user.visit(`/fund?fund=known&tab=${tab}&at=50`);
-    await user.sees("These are only tokens 1, in order of address");
+    await user.sees("These are only tokens 1 of 2, in order of address");
     assert.match((await user.column(1)).join(), /^KEPT[^,]*$/);
     await user.photograph(`paged-${tab}`);
     await user.press("Later tokens");
-    await user.sees("These are only tokens 2, in order of address");
+    await user.sees("These are only tokens 2 of 2, in order of address");
     assert.match((await user.column(1)).join(), /^SOLD[^,]*$/);
     await page.getByLabel("Only this token").fill(KEPT);
     await user.press("Show");

@@ -40,7 +40,17 @@ test("a query that computes with a block is refused until the figures so far are
 test("an export whose rows end before its bound is saved, and names their end", async () => {
   await user.visit("/sql?q=select block from blocks where block <= 9");
   await user.press("Run");
-  await user.sees("and final, through block");
+  await user.sees("and final, through block 9 ·");
+  await user.sees("It was answered at block");
   assert.ok((await user.download("Export CSV")).bytes.includes("certified at block 9 "));
   assert.ok((await user.download("Export Parquet")).bytes.includes('"resume_after":9'));
+});
+
+test("a period that ends after At is refused, and is so far if that is asked for", async () => {
+  await user.visit("/sql?at=50&q=select count(*) from blocks where block <= 60");
+  await user.press("Run");
+  await user.sees("sets a limit past its bound, block 50");
+  await page.getByLabel("Figures so far").check();
+  await user.press("Run");
+  await user.sees("so far, through block 50");
 });

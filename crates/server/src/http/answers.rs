@@ -1,5 +1,7 @@
 //! Analysts' questions. Every answer names its bound, and is noted in the query log before it is sent.
 
+mod totals;
+
 use super::App;
 use super::admitting::Pass;
 use super::ahead::{self, Ahead};
@@ -117,6 +119,9 @@ struct SqlRequest {
     format: Format,
     /// If false, a CSV or Parquet file is made whole before any of it is sent, so that a failure is an ordinary error.
     stream: Option<bool>,
+    /// Gives a JSON answer `ending`: what a file would say of where its rows end.
+    #[serde(default)]
+    with_ending: bool,
 }
 
 impl SqlRequest {
@@ -163,6 +168,7 @@ impl SqlRequest {
             summaries,
             format,
             is_streamed: self.stream.unwrap_or(true),
+            with_ending: self.with_ending,
         })
     }
 }
@@ -177,6 +183,7 @@ struct SqlQuery {
     summaries: Summaries,
     format: Format,
     is_streamed: bool,
+    with_ending: bool,
 }
 
 #[derive(Default, Deserialize, ToSchema)]
@@ -215,7 +222,7 @@ async fn sql(
 }
 
 async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller, body: &Content) -> Result<Response> {
-    let SqlQuery { sql, ask, written_at, books, tables, summaries, format, is_streamed } =
+    let SqlQuery { sql, ask, written_at, books, tables, summaries, format, is_streamed, with_ending } =
         match body.short_json::<SqlRequest>().transpose()?.filter(|request| !request.has_files()) {
             Some(request) => request.read(&caller, entry)?,
             None => body.read(|json| parse_json::<SqlRequest>(json)?.read(&caller, entry)).await?,
@@ -227,7 +234,12 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
     let view = caller.view.clone();
     let (content_type, write): (_, fn(query::Answer) -> _) = match format {
         Format::Json => {
-            let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, tables).await?;
+            let (stamp, body) = if with_ending {
+                let answer = node.engine.sql(view, &sql, ask, &caller.user, tables).await?;
+                (answer.bound, answer.json_with_ending().await?)
+            } else {
+                node.engine.json(view, sql, ask, &caller.user, tables).await?
+            };
             return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], summaries.added_to(body)))));
         }
         Format::Csv => ("text/csv; charset=utf-8", query::Answer::csv),
@@ -281,6 +293,9 @@ async fn get_holdings(
     #[derive(Serialize)]
     struct Next {
         next: Option<String>,
+    }
+    if question.totals {
+        return Box::pin(totals::of_holdings(&node, &caller, &question)).await;
     }
     let omits_items = question.items == Some(false);
     if omits_items && (question.every.is_some() || question.token.is_some()) {
@@ -357,7 +372,9 @@ async fn statement(
     struct Head {
         from_block: corvid::Height,
     }
-    if let Some(every) = question.every {
+    if question.totals {
+        return Box::pin(totals::of_statement(&node, &caller, &question)).await;
+    } else if let Some(every) = question.every {
         return Box::pin(series::reply::<holdings::StatementLine>(&node, &caller, version, &question, every)).await;
     }
     if question.is_paged()? {

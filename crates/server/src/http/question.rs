@@ -58,6 +58,9 @@ pub struct Question {
     pub cursor: Option<String>,
     /// For lists: the rows in a page. 1,000 by default, and 10,000 at most.
     pub limit: Option<usize>,
+    /// For holdings and statements: only the number of `rows` and the warnings of all pages together.
+    #[serde(default)]
+    pub totals: bool,
 }
 
 /// Where a list starts under a closed period, unless the question has its own `after`.
@@ -77,6 +80,7 @@ impl Question {
             && self.token_id.is_none()
             && self.cursor.is_none()
             && self.limit.is_none()
+            && !self.totals
     }
 
     pub fn subject(&self, caller: &Caller) -> Result<Subject> {

@@ -37,7 +37,7 @@ pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
         "/v1/console/wallets.csv" => &["wallet", "after", "cursor", "limit"],
         _ => &[],
     };
-    [own, &["every", "items"]].concat()
+    [own, &["every", "items", "totals"]].concat()
 }
 
 /// Refuses a request that has one of those.

@@ -206,7 +206,7 @@ impl Walk<'_> {
     }
 
     fn past(&self) -> QueryError {
-        QueryError::PastWatermark(format!("the query sets a limit past {}: lower it", self.watermark()))
+        QueryError::PastWatermark(format!("the query sets a limit past {}: lower it", self.last_in_words()))
     }
 }
 

@@ -4,8 +4,8 @@ use super::origins::{Axis, Origin, Position};
 use super::{Horizon, Walk, reach::Reach};
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, Operator};
-use std::ops::Range;
+use datafusion::logical_expr::{LogicalPlan, Operator, TableSource};
+use std::{ops::Range, sync::Arc};
 
 /// No row is past this block, and none is past this time, in milliseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,12 +32,16 @@ pub struct Ends {
     pub tables: Vec<End>,
     /// The earliest that the query names. `None` unless only plain limits and joins on the block decide where its rows stop.
     pub first: Option<End>,
+    /// The calls for movements that name no end, each with the one that the query's limits give it.
+    pub limited: Vec<(Arc<dyn TableSource>, End)>,
 }
 
 /// `plan` must have passed [`super::check`].
 pub fn ends(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<Ends> {
-    let walk = Walk::over(plan, horizon, state, Some(End::NONE))?;
+    let walk = Walk::over(plan, Horizon { bound: None, ..horizon }, state, Some(End::NONE))?;
     let mut tables: Vec<_> = (0..walk.scans.len()).map(|scan| *walk.closed.get(&scan).unwrap_or(&End::NONE)).collect();
+    let limited =
+        walk.scans.iter().zip(&tables).filter_map(|(scan, &end)| Some((scan.endless.clone()?, end))).collect();
     while let Some((scan, end)) = walk.joined.iter().find_map(|&(scan, other)| {
         let mut end = tables[scan];
         end.lower_to(tables[other]);
@@ -48,7 +52,7 @@ pub fn ends(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Resul
     tables.extend(walk.calls.iter().map(|end| end.unwrap_or(End::NONE)));
     let mut first = walk.first_end.filter(|_| !walk.is_cut && walk.required.is_empty());
     first.iter_mut().for_each(|first| tables.iter().for_each(|&end| first.lower_to(end)));
-    Ok(Ends { tables, first })
+    Ok(Ends { tables, first, limited })
 }
 
 impl Walk<'_> {

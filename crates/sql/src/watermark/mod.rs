@@ -1,12 +1,12 @@
 //! Refuses a query that may ask about a period which ends past the watermark, and says whether its answer is final.
 //!
-//! 1. A plain limit past the watermark is always refused.
+//! 1. A plain limit past the watermark is always refused. An earlier bound takes the watermark's place in every rule.
 //! 2. A table of the chain is *closed* by a plain upper limit within the watermark, or by a closed period. Later blocks
 //!    cannot change it, so anything may be computed from it.
 //! 3. The block and time of an *open* table may be shown, sorted and grouped by (`uses`), and may stand in the
 //!    conditions that the manual lists (`conditions`). Any other use *requires* the table to be closed. The list is
 //!    complete: a form that it lacks is refused, and is not to be added.
-//! 4. A user who asks for the figures so far is free of rule 3.
+//! 4. A user who asks for the figures so far is free of rule 3, and may set a limit between the bound and the watermark.
 //! 5. An answer is final if all its tables are closed, or are balances or movements at a stated bound.
 //!
 //! This module walks up the plan, and gives each column its [`Origin`]s. `forms` sorts the functions, `reach`
@@ -29,13 +29,18 @@ use datafusion::catalog::{cte_worktable::CteWorkTable, default_table_source::sou
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, utils::quote_identifier};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
+use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan, TableSource};
 use origins::{Axis, Origin, Position, Value, changed, padded, picked};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// The most origins that one statement may cost. Each level of nested recursion multiplies them.
 const MAX_ORIGINS: usize = 4_000_000;
+
+const SO_FAR: &str = "For the figures so far, use --so-far, so_far over HTTP, or SET ledgerproof.so_far = on";
+
+/// The columns of a call that describe all blocks through its end, whichever block a row is of.
+const MARKS: [&str; 4] = ["undecoded", "unexplained", "undecoded_events", "unexplained_events"];
 
 /// The last block that is certified, and its time.
 #[derive(Clone, Copy)]
@@ -45,7 +50,16 @@ pub struct Horizon {
     pub time: u64,
     /// The chain's clock is known to go back above it, so later blocks may have any time.
     pub time_falls: bool,
+    /// The query's bound if it is an earlier block, with the last moment before the block after it.
+    pub bound: Option<(u64, u64)>,
     pub stated: Stated,
+}
+
+impl Horizon {
+    /// The block and the time that limits are held against.
+    fn last(&self) -> (u64, u64) {
+        self.bound.unwrap_or((self.block, self.time))
+    }
 }
 
 /// What the user has said of the answer's bound.
@@ -61,7 +75,16 @@ pub enum Stated {
 ///
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
 pub fn check(plan: &LogicalPlan, horizon: Horizon, so_far: bool, state: &SessionState) -> Result<bool> {
-    let walk = Walk::over(plan, horizon, state, None)?;
+    let at_watermark = Horizon { bound: None, ..horizon };
+    let walk = match Walk::over(plan, horizon, state, None).map_err(QueryError::from) {
+        // No later watermark would mend a limit that is past the bound alone.
+        Err(QueryError::PastWatermark(why)) if horizon.bound.is_some() => {
+            Walk::over(plan, at_watermark, state, None)?;
+            let refusal = format!("{why}, or name a later bound. {SO_FAR}");
+            return if so_far { Ok(false) } else { Err(QueryError::Invalid(refusal).into()) };
+        }
+        walk => walk?,
+    };
     if horizon.stated == Stated::Period {
         return Ok(true);
     } else if !so_far {
@@ -79,8 +102,8 @@ struct Scan {
     alias: String,
     /// It is a call that reads the holdings index.
     is_index: bool,
-    /// It is such a call, and names no end.
-    is_endless: bool,
+    /// It is a call for movements that names no end, and none of whose marks is read. So a limit can end it.
+    endless: Option<Arc<dyn TableSource>>,
     /// A call has an alias of the planner's, and the query's is the next above it. That has not come yet.
     awaits_alias: bool,
 }
@@ -109,8 +132,8 @@ struct Walk<'a> {
     /// The scans that must be closed.
     required: BTreeSet<usize>,
     closed: BTreeMap<usize, End>,
-    /// The end that each call for balances or a statement names, if it names one. No condition on its rows fixes those.
-    /// Nor does one fix the marks of movements, so a call for those counts here once a mark is read.
+    /// The end that each call names, if it names one. No condition on its rows fixes balances or a statement. Nor does
+    /// one fix the marks of movements, so a call for those with no end counts here once a mark is read.
     calls: Vec<Option<End>>,
     /// The first scan's rows matter only where their block is one of the second's.
     joined: BTreeSet<(usize, usize)>,
@@ -142,8 +165,9 @@ impl<'a> Walk<'a> {
             working,
             origins,
         };
-        let results = walk.columns(plan, &[])?;
-        walk.show(&results.concat());
+        let results = walk.columns(plan, &[])?.concat();
+        let results = walk.read_marks(results);
+        walk.show(&results);
         Ok(walk)
     }
 
@@ -245,7 +269,8 @@ impl<'a> Walk<'a> {
             Some(Kind::Holdings) => Some(None),
             _ => None,
         };
-        self.calls.extend(call.filter(|_| table != "movements"));
+        let is_endless = call == Some(None) && table == "movements";
+        self.calls.extend(call.filter(|_| !is_endless));
         // `statement` has no block to limit.
         let is_index = call.is_some() && fields.find("block").is_some();
         let of_chain = (kind == Some(Kind::Chain) || is_index).then_some(self.scans.len());
@@ -253,12 +278,13 @@ impl<'a> Walk<'a> {
             table: table.into(),
             alias: table.into(),
             is_index,
-            is_endless: is_index && call == Some(None),
+            endless: is_endless.then(|| scan.source.clone()),
             awaits_alias: is_index,
         }));
         self.closed.extend(of_chain.zip(call.flatten()));
         let column = |name: &str, is_time| match (of_chain, table, name) {
             (Some(_), _, "block") => Position::of(of_chain, Axis::Block),
+            (Some(scan), ..) if is_endless && MARKS.contains(&name) => Origin::Mark(scan),
             (Some(_), ..) if is_time => Position::of(of_chain, Axis::Time),
             (None, "funds", "from_block" | "to_block") | (None, "gaps", "block" | "last_block") => {
                 Position::of(None, Axis::Block)
@@ -266,6 +292,19 @@ impl<'a> Walk<'a> {
             _ => Origin::Other,
         };
         Ok(fields.iter().map(|field| vec![column(field.name(), field.data_type().is_temporal())]).collect())
+    }
+
+    /// Notes the marks in `value` as read. Beneath the query's alias for a call, the planner only passes them on.
+    fn read_marks(&mut self, mut value: Value) -> Value {
+        for origin in &mut value {
+            if let Origin::Mark(scan) = *origin
+                && !self.scans[scan].awaits_alias
+            {
+                self.calls.extend(self.scans[scan].endless.take().map(|_| None));
+                *origin = Origin::Other;
+            }
+        }
+        value
     }
 
     fn join(&mut self, join: &Join, outer: &[Input]) -> Result<Vec<Value>> {
@@ -364,7 +403,7 @@ impl<'a> Walk<'a> {
         let mut missing = Vec::new();
         let open = self.required.iter().filter(|scan| !self.closed.contains_key(scan));
         for Scan { table, alias, .. } in open.map(|&scan| &self.scans[scan]) {
-            let (alias, block) = (quote_identifier(alias), self.horizon.block);
+            let (alias, block) = (quote_identifier(alias), self.horizon.last().0);
             let condition = format!("`{alias}.block <= {block}` to the WHERE that reads {table}");
             missing.extend((!missing.contains(&condition)).then_some(condition));
         }
@@ -373,17 +412,20 @@ impl<'a> Walk<'a> {
         }
         Err(QueryError::PastWatermark(format!(
             "the query filters or computes with a block or a time, and so may ask about a period that ends past {}. If \
-             its period is over, add {} (or to the ON of its left join). For the figures so far, use --so-far, so_far \
-             over HTTP, or SET ledgerproof.so_far = on",
-            self.watermark(),
+             its period is over, add {} (or to the ON of its left join). {SO_FAR}",
+            self.last_in_words(),
             missing.join(", and "),
         ))
         .into())
     }
 
-    fn watermark(&self) -> String {
-        let Horizon { block, time, .. } = self.horizon;
-        format!("the watermark, block {block} at {}", crate::exact::time::timestamp(time).unwrap_or_default())
+    fn last_in_words(&self) -> String {
+        let (block, time) = self.horizon.last();
+        let time = crate::exact::time::timestamp(time).unwrap_or_default();
+        match self.horizon.bound {
+            Some(_) => format!("its bound, block {block}, which lasts through {time}"),
+            None => format!("the watermark, block {block} at {time}"),
+        }
     }
 }
 

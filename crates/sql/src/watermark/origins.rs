@@ -22,6 +22,8 @@ pub(super) enum Origin {
         steps: Steps,
         is_series: bool,
     },
+    /// A mark of this scan, on its way from the call to the query. Whatever reads it makes it [`Self::Other`].
+    Mark(usize),
     /// Anything else. It may be the end of a period.
     Other,
 }

@@ -126,9 +126,10 @@ impl Walk<'_> {
         items.map_or(Origin::Other, |items| Origin::written(items.into_iter().flatten().map(lit)))
     }
 
-    /// The watermark, as [`points`] takes it.
+    /// The watermark or the earlier bound, as [`points`] takes it.
     pub(super) fn last(&self, axis: Axis) -> i64 {
-        (if axis == Axis::Block { self.horizon.block } else { self.horizon.time }) as i64
+        let (block, time) = self.horizon.last();
+        (if axis == Axis::Block { block } else { time }) as i64
     }
 
     fn probe(&self, Position { axis, steps, form, .. }: &Position, last: i64) -> Option<Probe> {

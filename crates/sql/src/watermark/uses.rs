@@ -10,25 +10,17 @@ use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Subquery, WindowFrameBound, WindowFrameUnits, col};
 use std::{rc::Rc, slice};
 
-/// The columns of a call that describe all blocks through its end, whichever block a row is of.
-const MARKS: [&str; 4] = ["undecoded", "unexplained", "undecoded_events", "unexplained_events"];
-
 impl Walk<'_> {
     /// Judges `expr`, and gives its origins.
     pub(super) fn value(&mut self, expr: &Expr, scope: &Scope) -> Result<Value> {
         let value = match expr {
             Expr::Alias(alias) => return self.value(&alias.expr, scope),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-                // Beneath the query's alias for a call, the planner passes all its columns on.
-                let is_mark = MARKS.contains(&column.name()) && !self.scans.last().is_some_and(|it| it.awaits_alias);
-                if is_mark && self.scans.iter().any(|scan| scan.is_endless) {
-                    self.calls.push(None);
-                }
                 let found = scope.origins(column);
                 if found.is_none() {
                     self.required.extend(0..self.scans.len());
                 }
-                found.cloned().unwrap_or_else(|| vec![Origin::Other])
+                self.read_marks(found.cloned().unwrap_or_else(|| vec![Origin::Other]))
             }
             _ if is_constant(expr) => vec![Origin::written([expr.clone()])],
             _ if let Some(limits) = self.test(expr, Place::VALUE, scope)? => {

@@ -38,6 +38,42 @@ async fn an_answer_is_final_only_if_all_its_tables_are_closed() {
 }
 
 #[tokio::test]
+async fn a_limit_past_the_bound_is_refused_unless_the_figures_so_far_are_asked_for() {
+    let cluster = Cluster::strict().await;
+    let verdict = async |limit: &str, ask| match cluster.ask(&format!("select count(*) from blocks {limit}"), ask).await
+    {
+        Ok(answer) => {
+            if answer["final"] == true {
+                "final"
+            } else {
+                "so far"
+            }
+        }
+        Err(error) => error.code(),
+    };
+    let eve = (0..W).rfind(|&block| time(block, 0) < "2025-12-25T00:00Z".parse().unwrap()).unwrap();
+    for (limit, bound, wanted) in [
+        ("where block <= 300", at(300), ["final", "final"]),
+        ("where block <= 301", at(300), ["invalid", "so far"]),
+        ("where block between 400 and 450", at(300), ["invalid", "so far"]),
+        ("where block > 300", at(300), ["invalid", "so far"]),
+        ("where block / 200 = 1", at(300), ["past_watermark", "so far"]),
+        ("where block <= 512", at(300), ["past_watermark", "past_watermark"]),
+        ("where time < '2025-12-25'", at("2025-12-24Z"), ["final", "final"]),
+        // The day's last block is as good as its date.
+        ("where time < '2025-12-25'", at(eve), ["final", "final"]),
+        ("where time < '2025-12-25'", at(eve - 1), ["invalid", "so far"]),
+        ("where time::date = '2025-12-24'", at(eve - 1), ["past_watermark", "so far"]),
+        ("where time::date = '2025-12-26'", at("2025-12-24Z"), ["invalid", "so far"]),
+    ] {
+        let found = [verdict(limit, bound).await, verdict(limit, Ask { so_far: true, ..bound }).await];
+        assert_eq!(found, wanted, "{limit} at {:?}", bound.at);
+    }
+    let refusal = cluster.ask("select sum(600 - block) from blocks", at(300)).await.unwrap_err().to_string();
+    assert!(refusal.contains("add `blocks.block <= 300`"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_test_that_keeps_rows_with_no_block_closes_no_table() {
     let (cluster, mut faults) = (Cluster::strict().await, Vec::new());
     let idle = "from funds f left join transfers t on t.recipient = f.wallet";

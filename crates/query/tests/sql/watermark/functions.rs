@@ -22,7 +22,7 @@ impl HoldingsSource for NoRows {
             _ => Cells::texts(empty::<Option<&str>>()),
         };
         let columns = list.fields().into_iter().map(cells).collect();
-        Box::pin(stream::iter([Ok(Listed { columns, wallet_events: [0, 0] })]))
+        Box::pin(stream::iter([Ok(Listed { columns, wallet_events: [0, 0], negative_balances: 0 })]))
     }
 }
 
@@ -65,8 +65,8 @@ async fn balances_and_movements_are_final_at_a_stated_end() {
         ("statement('alpha', 10, '2025-12-25Z')", true),
         ("fund_balances('alpha', 10, 400)", true),
         ("fund_balances('alpha', 10, null)", false),
-        // It has rows only until W moves.
-        ("fund_balances('alpha') where block <= 511", false),
+        // It has rows only while the bound is no later.
+        ("fund_balances('alpha') where block <= 450", false),
         ("holdings('alpha')", false),
     ];
     for (call, is_final) in cases {
@@ -85,6 +85,28 @@ async fn balances_and_movements_are_final_at_a_stated_end() {
             assert_eq!(cluster.ask(&sql, ask).await.unwrap()["final"], is_final, "{sql} with {ask:?}");
         }
     }
-    let sql = "select * from movements('alpha', 10, 400)";
-    assert_eq!(crate::exports::ends_of(&cluster, sql, Ask::default()).await, (400, Some(400)));
+    for (limit, resume_after) in [("", 400), ("where block <= 300", 300)] {
+        let sql = format!("select * from movements('alpha', 10, 400) {limit}");
+        assert_eq!(crate::exports::ends_of(&cluster, &sql, Ask::default()).await, (400, Some(resume_after)));
+    }
+}
+
+#[tokio::test]
+async fn a_mark_is_known_by_its_call_and_not_by_its_name() {
+    let cluster = Cluster::empty(None, |config| config.holdings = Some(Arc::new(NoRows))).await.filled().await;
+    let joined = |second, column| {
+        format!(
+            "select (select count(*) from movements('alpha') a join {second} b on a.block = b.block \
+             where a.block <= 100 and b.block <= 100 and b.{column})"
+        )
+    };
+    for (sql, is_final) in [
+        (joined("movements('beta')", "unexplained"), false),
+        (joined("movements('beta')", "undecoded_events > 0"), false),
+        (joined("movements('beta')", "negative"), true),
+        (joined("movements('beta', 0, 100)", "unexplained"), true),
+        (joined("(select block, true as unexplained from blocks)", "unexplained"), true),
+    ] {
+        assert_eq!(cluster.ask(&sql, Ask::default()).await.unwrap()["final"], is_final, "{sql}");
+    }
 }

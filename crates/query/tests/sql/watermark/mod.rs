@@ -3,6 +3,7 @@
 mod arithmetic;
 mod finality;
 mod functions;
+mod promise;
 mod remedy;
 mod stable;
 

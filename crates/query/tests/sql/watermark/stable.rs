@@ -3,10 +3,9 @@
 //! `LEDGERPROOF_TEST_PERIODS=20000` tries more.
 
 use crate::fixture::*;
-use query::{Horizon, QueryError};
+use query::QueryError;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::Value;
-use sql::watermark::Stated;
 
 /// W when a query is first asked, on 25 December. Every end lies between it and the fixture's W.
 const EARLY: u64 = 255;
@@ -105,10 +104,7 @@ fn generated(seed: u64) -> String {
 
 /// The rows that `sql` got while W was `block`.
 async fn rows_when(cluster: &Cluster, sql: &str, block: u64) -> Result<Value, QueryError> {
-    let mut snapshot = cluster.engine().pin(at(block)).await?;
-    snapshot.horizon = Some(Horizon { block, time: header(block).time, time_falls: false, stated: Stated::Nothing });
-    let answer = cluster.engine().session(snapshot, &user(None)).run(sql, Vec::new()).await?;
-    Ok(to_json(answer).await?["rows"].take())
+    Ok(to_json(when(&cluster.nodes[0], sql, block).await?).await?["rows"].take())
 }
 
 #[tokio::test]
