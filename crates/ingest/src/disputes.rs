@@ -1,31 +1,44 @@
-//! Finding the lowest checkpoint at which an endpoint's history differs from the stored one.
+//! Finding the lowest checkpoint at which a witness's history differs from the stored one.
 //!
 //! A checkpoint vouches for all below it, so two histories agree up to some checkpoint and never again. One that cannot be
 //! had shows nothing, so a search is over only once the checkpoint below the dispute has been seen to agree.
 
 use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
+use ethereum_rpc::signer::Signers;
 use futures::future::join_all;
 use ledger::{Command, IngestLog};
 use std::collections::BTreeSet;
 
+/// Whatever has a signed history, by its index.
+#[derive(Clone, Copy)]
+pub(crate) enum Witness {
+    Endpoint(usize),
+    /// An endpoint shows only the highest signer's word, and only while it is up and has those blocks.
+    Signer(usize),
+}
+
 impl Ingest {
-    /// Whether `endpoint`, whose last checkpoint is `newest`, is shown to have the undisputed blocks of `log`. If it differs
+    pub(crate) fn signers(&self) -> std::ops::Range<usize> {
+        0..self.source.signers().map_or(0, Signers::count)
+    }
+
+    /// Whether `witness`, whose last checkpoint is `newest`, is shown to have the undisputed blocks of `log`. If it differs
     /// there, that is reported. Each `attempt` searches by other checkpoints, in case some can never be had.
     pub(crate) async fn is_agreed_with(
         &self,
-        endpoint: usize,
+        witness: Witness,
         newest: Checkpoint,
         log: &IngestLog,
         attempt: u64,
     ) -> bool {
         let known = log.settled_tip().unwrap_or(&newest).end().min(newest.end()).min(log.undisputed_end());
-        // The ledger's newest checkpoint may be this endpoint's own, and need not be of the certified history.
+        // The ledger's newest checkpoint may be this witness's own, and need not be of the certified history.
         let ends = BTreeSet::from([known, known.min(log.watermark_end())]);
         let mut is_agreed = true;
         for height in ends.into_iter().filter_map(|end| end.checked_sub(1)) {
             let theirs =
-                if height == newest.height { Some(newest) } else { self.served_checkpoint(endpoint, height).await };
+                if height == newest.height { Some(newest) } else { self.served_checkpoint(witness, height).await };
             let conflict = match (self.stored_checkpoint(height).await, theirs) {
                 (Some(ours), Some(theirs)) if ours.hash == theirs.hash => continue,
                 (ours, theirs) => ours.zip(theirs).map(<[_; 2]>::from),
@@ -56,16 +69,20 @@ impl Ingest {
         }
     }
 
-    /// Two checkpoints at `height` that differ, from among the stored one and every endpoint's.
+    /// Two checkpoints at `height` that differ, from among the stored one and every witness's.
     async fn rivals(&self, height: Height) -> Option<[Checkpoint; 2]> {
-        let served = join_all(self.source.endpoints().map(|endpoint| self.served_checkpoint(endpoint, height))).await;
+        let witnesses = self.source.endpoints().map(Witness::Endpoint).chain(self.signers().map(Witness::Signer));
+        let served = join_all(witnesses.map(|witness| self.served_checkpoint(witness, height))).await;
         let mut all = self.stored_checkpoint(height).await.into_iter().chain(served.into_iter().flatten());
         let first = all.next()?;
         Some([first, all.find(|other| other.hash != first.hash)?])
     }
 
-    pub(crate) async fn served_checkpoint(&self, endpoint: usize, height: Height) -> Option<Checkpoint> {
-        self.source.checkpoints(endpoint, Span::single(height)).await.ok()?.pop()
+    pub(crate) async fn served_checkpoint(&self, witness: Witness, height: Height) -> Option<Checkpoint> {
+        match witness {
+            Witness::Endpoint(nth) => self.source.checkpoints(nth, Span::single(height)).await.ok()?.pop(),
+            Witness::Signer(nth) => self.source.signers()?.at_by(nth, &self.source.chain(), height).await,
+        }
     }
 
     /// The checkpoint at `height`, from the ledger or from a page of records.

@@ -3,6 +3,7 @@
 //! It runs on the ledger's nodes and needs no lease, so W moves even while the tip has no owner.
 
 use crate::Ingest;
+use crate::disputes::Witness;
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -29,7 +30,8 @@ struct Watcher {
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     let watcher = Watcher { ingest, reporting: Mutex::default() };
-    join_all(watcher.ingest.source.endpoints().map(|endpoint| watcher.watch(endpoint))).await;
+    let endpoints = join_all(watcher.ingest.source.endpoints().map(|endpoint| watcher.watch(endpoint)));
+    futures::join!(endpoints, join_all(watcher.ingest.signers().map(|signer| watcher.watch_signer(signer))));
 }
 
 /// The blocks that reporting `newest` would settle, unless the ledger would learn nothing.
@@ -82,8 +84,23 @@ impl Watcher {
             // W may have moved since an agreement. And behind a load balancer, another node may answer this time.
             if is_new || is_sweep || retry_at.is_some_and(|at| at <= Instant::now()) {
                 attempts += 1;
-                let is_agreed = self.ingest.is_agreed_with(endpoint, newest, &log, attempts).await;
+                let is_agreed = self.ingest.is_agreed_with(Witness::Endpoint(endpoint), newest, &log, attempts).await;
                 retry_at = (!is_agreed).then(|| Instant::now() + COMPARISON_REST);
+            }
+        }
+    }
+
+    /// Compares a signer's history with the stored one, whenever either has grown since they last agreed.
+    async fn watch_signer(&self, nth: usize) {
+        let (Some(signers), mut agreed) = (self.ingest.source.signers(), None) else { return };
+        for attempt in 0.. {
+            sleep(COMPARISON_REST).await;
+            let Some(newest) = signers.newest_by(nth, &self.ingest.source.chain()).await else { continue };
+            let log = self.ingest.ledger.view().log.clone();
+            let ends = [log.settled_tip().map_or(0, Checkpoint::end), log.watermark_end()];
+            let compared = Some((newest, ends.map(|end| end.min(newest.end())), log.conflict));
+            if agreed != compared && self.ingest.is_agreed_with(Witness::Signer(nth), newest, &log, attempt).await {
+                agreed = compared;
             }
         }
     }
@@ -96,7 +113,7 @@ impl Watcher {
                 let notice = self.ingest.source.notices(endpoint).next().await.flatten();
                 if let Some(newest) = notice.and_then(|notice| notice.signed) {
                     let log = self.ingest.ledger.view().log.clone();
-                    self.ingest.is_agreed_with(endpoint, newest, &log, attempt).await;
+                    self.ingest.is_agreed_with(Witness::Endpoint(endpoint), newest, &log, attempt).await;
                 }
             }
         };
@@ -129,7 +146,7 @@ impl Watcher {
     /// Asks for the checkpoints without which the tip's blocks have settled, under a later one.
     async fn report_late(&self, endpoint: usize, heights: Vec<Height>) {
         for height in heights {
-            if let Some(late) = self.ingest.served_checkpoint(endpoint, height).await {
+            if let Some(late) = self.ingest.served_checkpoint(Witness::Endpoint(endpoint), height).await {
                 // If this is lost, the next notice finds the checkpoint wanting again.
                 self.ingest.ledger.submit(Command::Settle { checkpoints: vec![late], cuts: Vec::new() }).await.ok();
             }

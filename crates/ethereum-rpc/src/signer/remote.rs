@@ -52,6 +52,19 @@ impl Signers {
         replies.into_iter().flatten().max_by_key(|newest| newest.as_ref().map(rank)).ok_or(worst)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.all().len()
+    }
+
+    /// The highest of the `nth` signer alone.
+    pub async fn newest_by(&self, nth: usize, chain: &Chain) -> Option<Checkpoint> {
+        Some(newest_of(&self.0.all()[nth], chain).await.ok()??.checkpoint)
+    }
+
+    pub async fn at_by(&self, nth: usize, chain: &Chain, height: Height) -> Option<Checkpoint> {
+        checkpoint_of(&self.0.all()[nth], chain, height).await.ok()?.filter(|it| it.height == height)
+    }
+
     /// `None` unless a finalized checkpoint stands there.
     pub async fn at(&self, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
         let asking = self.0.first(|signer| async move { checkpoint_of(signer, chain, height).await?.ok_or(None) });

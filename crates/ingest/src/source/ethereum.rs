@@ -92,6 +92,10 @@ impl Endpoint for EthereumEndpoint {
         self.0.client.is_local()
     }
 
+    fn signers(&self) -> Option<&Signers> {
+        Some(&self.0.signers)
+    }
+
     fn is_narrow(&self) -> bool {
         self.0.crawls.lock().are_recent()
     }

@@ -21,7 +21,7 @@ pub(crate) use round::Round;
 use chain::{Block, Flaw, Frame, VerifiedBlock};
 use corvid::wire::Request;
 use corvid::{Chain, Checkpoint, Span};
-use ethereum_rpc::signer::SignerError;
+use ethereum_rpc::signer::{SignerError, Signers};
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
@@ -124,6 +124,11 @@ pub trait Endpoint: Send + Sync {
         false
     }
 
+    /// Those who sign its checkpoints, if it does not serve them itself. All endpoints have the same.
+    fn signers(&self) -> Option<&Signers> {
+        None
+    }
+
     /// The frames of a reply. If it falls silent, the stream ends with an error.
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>>;
 }
@@ -185,6 +190,10 @@ impl Source {
 
     pub fn endpoints(&self) -> std::ops::Range<usize> {
         0..self.endpoints.len()
+    }
+
+    pub fn signers(&self) -> Option<&Signers> {
+        self.endpoints.first()?.signers()
     }
 
     pub fn is_local(&self) -> bool {

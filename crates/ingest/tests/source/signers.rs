@@ -102,3 +102,20 @@ async fn an_endpoint_that_stops_below_the_signers_checkpoint_is_named() {
     reaches(&rig, &[rpc(&rig, 1)], &[signer(key(&rig), &[rpc(&rig, 0)]).await], 128).await;
     rig.until_problem("newest finalized checkpoint").await;
 }
+
+#[tokio::test]
+async fn a_signers_other_history_is_a_dispute_though_it_is_shorter_or_no_endpoint_is_up() {
+    for is_endpoint_down in [false, true] {
+        let (rig, other) = (ethereum(2).await, Rig::new(1, &format!("{PROFILE}seed = 8")).await);
+        // The second signer begins to answer once the first one's history is certified.
+        let (listener, address) = net::testing::listener().await;
+        let signers = [signer(key(&rig), &[rpc(&rig, 1)]).await, format!("http://{address}").parse().unwrap()];
+        reaches(&rig, &[rpc(&rig, 0)], &signers, HISTORY).await;
+        match is_endpoint_down {
+            true => rig.control(0, "down", json!({})).await,
+            false => other.control(0, "behind", json!({"blocks": 200})).await,
+        };
+        tokio::spawn(Signer::new(key(&rig), &[rpc(&other, 0)]).unwrap().serve(listener));
+        rig.until("disputed the first checkpoint", |view| view.log.undisputed_end() == 0).await;
+    }
+}
