@@ -191,12 +191,12 @@ async fn whatever_the_books_the_options_and_the_order_of_runs_only_what_agrees_e
                 let must_clear = agrees && !is_of_balances && books.looks_late && listing != "r";
                 let is_right = if state == "cleared" { agrees } else { !must_clear };
                 assert!(is_right, "step {step}, `{line}`, {listing}: {row}\n{books:?}");
-                assert_eq!(row["reason"].is_string(), state == "set_aside", "{row}");
-                *seen.entry((is_of_balances, state.to_owned())).or_default() += 1;
+                *seen.entry((is_of_balances, state.to_owned(), row["reason"].is_string())).or_default() += 1;
             }
         }
     }
     assert!(seen.len() == 6 && seen.values().all(|&count| count > 50), "{seen:?}");
+    assert!(seen.keys().all(|(_, state, has_reason)| *has_reason == (state == "set_aside")), "{seen:?}");
     Ok(())
 }
 

@@ -266,11 +266,14 @@ fn assert_same_breaks(stored: &Path, again: &Path) -> Result<()> {
     for file in files_under(stored) {
         let name = file.strip_prefix(stored)?;
         if name.ends_with("breaks.csv") {
-            // Columns are only added at the end.
-            let read = |path| csv::ReaderBuilder::new().has_headers(false).from_path(path)?.into_records().collect();
-            let (then, mut now): (csv::Result<Vec<_>>, Vec<_>) = (read(file.clone()), read(again.join(name))?);
-            let then = then?;
-            now.iter_mut().for_each(|row| row.truncate(then[0].len()));
+            let read = |path: &Path| -> csv::Result<Vec<Vec<String>>> {
+                let rows = csv::ReaderBuilder::new().has_headers(false).from_path(path)?.into_deserialize();
+                rows.collect()
+            };
+            // Columns are only added, just before the one that names the bound.
+            let (then, mut now) = (read(&file)?, read(&again.join(name))?);
+            let added = then[0].len() - 1..now[0].len() - 1;
+            now.iter_mut().for_each(|row| drop(row.drain(added.clone())));
             assert_eq!(now, then, "{}", file.display());
         } else if name.to_string_lossy().contains("advice") {
             assert_eq!(fs::read_to_string(again.join(name))?, fs::read_to_string(&file)?, "{}", file.display());
