@@ -72,11 +72,16 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "Some files have had too few copies for 15 minutes." }
-      - alert: HistoryNotArchived
-        expr: min by (chain_id) (ledgerproof_archive_missing_blocks) > 0
+      - alert: OnlyInArchive
+        expr: min by (chain_id) (ledgerproof_unstored_kinds) > 0
         for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "The archive lacks certified blocks, so a restore would need a source for them." }
+        annotations: { summary: "The stores lack copies of the registers or the query log, which nothing can make again." }
+      - alert: HistoryNotArchived
+        expr: min by (chain_id) (ledgerproof_archive_flaws) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A restore from the archive would fail or lack something. Keep the disks. `ledgerproof status` says why." }
       - alert: NodeInTrouble
         expr: min by (chain_id) (ledgerproof_nodes_down + ledgerproof_node_problems) > 0
         for: 5m

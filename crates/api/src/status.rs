@@ -55,6 +55,9 @@ pub struct Status {
     /// Whether part of the query log lacks copies that the stores should have, as after a disk was replaced.
     #[serde(default)]
     pub query_log_under_replicated: bool,
+    /// In words, all that cannot be made again and that the stores lack copies of, as just after a restore.
+    #[serde(default)]
+    pub unstored: Vec<String>,
     /// The rows of `/v1/gaps`.
     pub gaps: u64,
     /// Blocks through W that no node which is up can give. Questions that need them are refused.
@@ -90,6 +93,12 @@ pub struct Status {
 pub struct ArchiveStatus {
     /// As the node that replied names it.
     pub location: String,
+    /// Whether a restore from it alone would give everything back. The node has then just seen its newest objects.
+    #[serde(default)]
+    pub is_whole: bool,
+    /// Why not. The fields below give only some of the reasons.
+    #[serde(default)]
+    pub flaws: Vec<String>,
     /// Why the leader cannot write to it, or only slowly. Changes and W wait meanwhile.
     pub wait: Option<String>,
     /// Admins' changes that the archive does not have yet. Those of users and nodes show already, but could be lost.
@@ -99,7 +108,7 @@ pub struct ArchiveStatus {
     pub waiting_bytes: u64,
     /// Blocks through W that it lacks, after an upgrade or damage. A restore would need a source for them.
     pub missing_blocks: u64,
-    /// It was lost or damaged, and the stores have yet to put the query log back.
+    /// It was lost, damaged or away, and does not have all of the query log yet.
     #[serde(default)]
     pub lacks_query_log: bool,
     /// Files that no store which is up has, and that are read from the archive.

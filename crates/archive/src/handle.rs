@@ -175,6 +175,14 @@ impl Archive {
         self.or_damaged(name, plain).await.map(|plain| Some(plain.into()))
     }
 
+    /// Whether there is an object of that name, whole or not.
+    pub async fn has(&self, name: &str) -> Result<bool> {
+        match self.download(name, Some(0..1)).await? {
+            Some(_) => Ok(true),
+            None => self.identify().await.map(|()| false),
+        }
+    }
+
     pub async fn delete(&self, name: &str) -> Result<()> {
         self.identify().await?;
         self.request(Aspect::Writes, self.0.storage.delete(checked(name))).await

@@ -61,6 +61,10 @@ impl Archive {
         Ok(Packs { archive: self.reopen(0)?, key: self.key().of_packs(), lent: OnceCell::new() })
     }
 
+    pub async fn has_pack(&self, name: &str) -> Result<bool> {
+        self.has(&path(name)).await
+    }
+
     /// Lets a rehearsal, whose archive lies in this one, read this one's packs and nothing else.
     pub async fn lend_packs(&self, rehearsal: &Archive) -> Result<()> {
         rehearsal.put(LENT_KEY, self.key().of_packs().0.to_vec().into()).await
@@ -130,10 +134,7 @@ impl Packs {
     }
 
     pub async fn exists(&self, name: &str) -> Result<bool> {
-        match self.archive.download(&path(name), Some(0..1)).await? {
-            Some(_) => Ok(true),
-            None => self.archive.identify().await.map(|()| false),
-        }
+        self.archive.has_pack(name).await
     }
 
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {

@@ -2,13 +2,15 @@
 
 use super::client::{Call, Client};
 use super::print::Format;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use api::rows::Rows;
 use jiff::Timestamp;
+use ledger::workpapers::Paper;
 use net::durable::Partial;
 use query_log::{Loss, json};
 use serde_json::{Value, json};
 use setup::Backup;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Seek, Write, stdout};
 use std::path::Path;
@@ -60,13 +62,33 @@ fn print_tables(reply: &File) -> Result<()> {
 
 /// Saves the file even if the query log may lack entries, and then fails unless they are all from before `known_until`.
 /// Whoever restored or restarted the cluster has accepted the gap that this left.
+///
+/// If it lacks files of the registers that the one at `out` may have, it is saved beside that.
 pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Option<Timestamp>) -> Result<()> {
     let cannot_write = || format!("cannot write {}", out.display());
     let mut file = Partial::create(out).with_context(cannot_write)?;
     save(client, call, &mut file).await?;
-    let Backup { losses, archive_flaws, lacking_papers, .. } =
-        Backup::read(file.path()).context("the reply is incomplete or damaged")?;
+    let backup = Backup::read(file.path()).context("the reply is incomplete or damaged")?;
+    let lacking_papers = backup.lacking_papers();
+    if !lacking_papers.is_empty() && out.exists() && may_have_any(out, &lacking_papers) {
+        let beside = out.with_added_extension("incomplete");
+        let save_beside = || {
+            let mut copy = Partial::create(&beside)?;
+            std::io::copy(&mut File::open(file.path())?, &mut copy)?;
+            copy.persist()
+        };
+        save_beside().with_context(|| format!("cannot write {}", beside.display()))?;
+        bail!(
+            "{} files of the registers of breaks could not be read. {} may have their last copies, so it is left as it \
+             was, and the new backup is {}. Start the nodes that are down and try again. If the files are lost, keep the \
+             old backup under another name.",
+            lacking_papers.len(),
+            out.display(),
+            beside.display()
+        );
+    }
     file.persist().with_context(cannot_write)?;
+    let Backup { losses, archive_flaws, .. } = backup;
     let is_new = |loss: &&Loss| !loss.is_routine() && known_until.is_none_or(|known| loss.until > known);
     let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));
     ensure!(
@@ -88,6 +110,11 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
         lacking_papers.len()
     );
     Ok(())
+}
+
+/// A file that cannot be read as a backup may have anything.
+fn may_have_any(file: &Path, papers: &BTreeSet<Paper>) -> bool {
+    Backup::read(file).map_or(true, |backup| papers.iter().any(|&paper| backup.has_paper(paper)))
 }
 
 async fn save(client: &Client, call: &Call, mut file: impl Write) -> Result<()> {

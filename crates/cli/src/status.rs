@@ -19,7 +19,7 @@ const RATE_WINDOW: Duration = Duration::from_secs(8);
 /// How often progress is printed where it cannot be redrawn.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns whether W is stalled, a gap is open, a restore is unfinished or the query log lacks copies.
+/// Returns whether W is stalled, a gap is open, a restore is unfinished, or the archive or the stores lack what must be kept.
 pub async fn show(client: &Client, format: Format) -> Result<bool> {
     let reply: Value = client.json(&Call::get("status")).await?;
     let status: Status = serde_json::from_value(reply.clone())?;
@@ -30,7 +30,7 @@ pub async fn show(client: &Client, format: Format) -> Result<bool> {
         let columns = "name address zone version roles up writable draining voter files bytes";
         format.print(&reply, &Rows::pick(&reply["nodes"], columns))
     };
-    let lacks_copies = status.query_log_under_replicated || status.archive.lacks_query_log;
+    let lacks_copies = !status.archive.is_whole || !status.unstored.is_empty();
     found(status.stalled.is_some() || status.gaps > 0 || status.restoring.is_some() || lacks_copies, print())
 }
 
@@ -59,12 +59,7 @@ fn summary(status: &Status) -> Vec<String> {
     let age = status.watermark.as_ref().and_then(age).map(|age| format!(". W is {} old", HumanDuration(age)));
     let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
     let archive_wait = if status.archive.wait.is_some() { ": changes and W wait for it" } else { "" };
-    let history = match status.archive.missing_blocks {
-        0 if status.archive.lacks_query_log => "the query log is not back in the archive yet".into(),
-        0 => "archived through W".into(),
-        blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
-    };
-    let log = if status.query_log_under_replicated { ", and part of the query log" } else { "" };
+    let history = if status.archive.is_whole { "archived through W" } else { "not archived yet" };
     let name = status.chain_name.as_deref().unwrap_or("which LedgerProof does not know");
     lines.extend([
         format!("Chain        {}, {name}", status.chain_id),
@@ -75,7 +70,7 @@ fn summary(status: &Status) -> Vec<String> {
             HumanBytes(status.stored_bytes)
         ),
         format!("Gaps         {}", status.gaps),
-        format!("Copies       {} files under-replicated{log}", status.under_replicated),
+        format!("Copies       {} files under-replicated", status.under_replicated),
         format!("Archive      {}{archive_wait}", status.archive.location),
         format!("History      {history}, {} files on no store", status.archive.uncached_files),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
@@ -88,6 +83,8 @@ fn summary(status: &Status) -> Vec<String> {
             HumanCount(status.unindexed_events)
         ));
     }
+    lines.extend(status.archive.flaws.iter().map(|flaw| format!("Unarchived   the archive is not whole: {flaw}")));
+    lines.extend(status.unstored.iter().map(|pieces| format!("Unstored     the stores lack copies of {pieces}")));
     lines.extend(status.archive.lack_of_room.iter().map(|lack| format!("Room         {lack}")));
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));

@@ -82,7 +82,7 @@ impl State {
 
         let now = Timestamp::from_millisecond(millisecond as i64).unwrap_or(Timestamp::MAX);
         if self.rules.has_workpapers() {
-            self.workpapers.accept_loss(now);
+            self.accept_loss_of_workpapers(now);
         }
         let last = Outage { since: collected_until(&self.query_log.spools), until: None };
         for Outage { since, until } in std::mem::take(&mut self.accepted_losses.outages).into_iter().chain([last]) {

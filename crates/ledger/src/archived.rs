@@ -6,6 +6,7 @@
 //! After an upgrade or damage the archive lacks files below W. W then stays until it has all that the stores can give it.
 
 use crate::command::require;
+use crate::stored::Rules;
 use crate::{
     COUNTS_PER_GENERATION, CopyName, Epoch, File, FileId, Generation, Lease, NodeName, Refusal, Revision, Segment,
     State, Task,
@@ -42,6 +43,24 @@ pub enum ArchiveReport {
     Listed(Revision),
     /// It has given the archive every object of the query log that the stores had after this revision.
     QueryLogPutBack(Revision),
+    /// It has found that the archive lacks an object of the query log, and so may lack more.
+    QueryLogDamaged,
+}
+
+/// What is left to know of the last repairs of the archive, once they have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Repairs {
+    /// The last [`crate::RecordStep::Mend`] after which the archive has been listed.
+    listed_mend: Option<Revision>,
+    /// When the query log was last put back. A restore is refused until the record has that.
+    pub query_log_put_back: Revision,
+}
+
+impl Rules {
+    /// A repair of the archive is remembered until the record has it.
+    fn remembers_repairs(self) -> bool {
+        self > Self::V0_7
+    }
 }
 
 /// The packs of one generation. They have a folder of their own, so no other ledger ever uses their names.
@@ -95,6 +114,11 @@ impl File {
 }
 
 impl State {
+    /// The last [`crate::RecordStep::Mend`]. The record is sound only from a snapshot that has it.
+    pub fn last_mend(&self) -> Option<Revision> {
+        self.record.mended_at.or(self.record.repairs.listed_mend)
+    }
+
     /// `None` for a lease from before the record began, or of a generation that this state has yet to reach.
     pub fn pack_folder(&self, pack: CopyName) -> Option<&PackFolder> {
         let is_reached = pack.epoch.0 <= (self.leases.last_epoch.0 + 1).next_multiple_of(COUNTS_PER_GENERATION);
@@ -129,6 +153,21 @@ impl State {
     pub(crate) fn may_owe(&mut self, file: FileId, from: Height) {
         if self.files.get(file).is_some_and(|file| file.archive_copy().is_none()) {
             self.record.uploaded_to = self.record.uploaded_to.min(from);
+        }
+    }
+
+    /// Notes that `files` are about to stand in for the segments in `span`. If a restore would lack any of those, it does
+    /// so until the record has this commit.
+    pub(crate) fn note_replacement(&mut self, span: Span, files: &[FileId]) {
+        let certified = Span::new(span.start, span.end.min(self.log.watermark_end()).max(span.start));
+        let is_new = |id| self.record.uploads.iter().any(|(_, upload)| *upload == id);
+        let is_lacking = |segment: &Segment| !self.is_archived(segment) || segment.files().any(is_new);
+        if self.rules.remembers_repairs()
+            && self.record.has_begun()
+            && !certified.is_empty()
+            && self.log.segments_in(certified).any(|segment| is_lacking(segment))
+        {
+            self.record.uploads.extend(files.iter().map(|&id| (self.revision, id)));
         }
     }
 
@@ -195,8 +234,18 @@ impl State {
             ArchiveReport::Moved { in_bucket } => {
                 self.change_copies(self.files.by_id.keys().copied().collect(), |it| it.in_bucket = in_bucket);
             }
-            ArchiveReport::Listed(after) => _ = self.record.mended_at.take_if(|at| *at <= after),
-            ArchiveReport::QueryLogPutBack(after) => _ = self.record.query_log_owed.take_if(|at| *at <= after),
+            ArchiveReport::Listed(after) => {
+                let listed = self.record.mended_at.take_if(|at| *at <= after);
+                if listed.is_some() && self.rules.remembers_repairs() {
+                    self.record.repairs.listed_mend = listed;
+                }
+            }
+            ArchiveReport::QueryLogPutBack(after) => {
+                if self.record.query_log_owed.take_if(|at| *at <= after).is_some() && self.rules.remembers_repairs() {
+                    self.record.repairs.query_log_put_back = self.revision;
+                }
+            }
+            ArchiveReport::QueryLogDamaged => _ = self.record.query_log_owed.get_or_insert(self.revision),
         }
     }
 

@@ -108,6 +108,7 @@ impl State {
         }
         if let Task::Rewrite(span) | Task::Decode(_, span) = lease.task {
             given.iter().for_each(|&id| self.may_owe(id, span.start));
+            self.note_replacement(span, &given);
         }
         lease.next_seq = given.last().map_or(lease.next_seq, |id| id.seq + 1);
         Ok(())

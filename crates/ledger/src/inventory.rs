@@ -27,6 +27,8 @@ pub struct Inventory {
     /// Those that the archive has yet to get, and their size.
     pub unarchived: OrdSet<FileId>,
     pub unarchived_bytes: u64,
+    /// Those of them that nothing can make again.
+    pub unarchived_originals: OrdSet<FileId>,
     /// What the totals are of. Unlike a view, this keeps no file from being collected.
     files: OrdMap<FileId, File>,
     down: OrdSet<NodeName>,
@@ -106,6 +108,7 @@ impl Inventory {
         if file.archive_copy().is_none() {
             self.unarchived.insert(file.id);
             self.unarchived_bytes += file.bytes;
+            self.unarchived_originals.extend(file.is_original.then_some(file.id));
         }
         self.note_shortage(file);
     }
@@ -117,6 +120,7 @@ impl Inventory {
         }
         self.under_replicated -= usize::from(file.is_short_with(self.copies_up(file)));
         self.unarchived_bytes -= self.unarchived.remove(&file.id).map_or(0, |_| file.bytes);
+        self.unarchived_originals.remove(&file.id);
         self.uncached.remove(&file.id);
         self.lost.remove(&file.id);
     }

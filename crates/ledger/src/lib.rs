@@ -23,6 +23,7 @@ mod gap;
 mod health;
 mod ids;
 mod inventory;
+pub mod keeping;
 mod lease;
 mod listing;
 mod local;

@@ -89,6 +89,9 @@ pub struct Recording {
     #[serde(deserialize_with = "crate::stored::added_since_0_5")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub follows: Vector<(Generation, u64)>,
+    #[serde(deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub(crate) repairs: crate::archived::Repairs,
 }
 
 /// What comes into force once the requests through `revision` are recorded.

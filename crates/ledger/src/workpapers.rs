@@ -4,6 +4,7 @@
 //! before it is listed, and an entry is acknowledged and shown only once the record has its commit.
 
 use crate::command::require;
+use crate::stored::Rules;
 use crate::{FileId, Refusal, Revision, State, Subject, User};
 use corvid::{B256, Height};
 use imbl::OrdMap;
@@ -114,7 +115,7 @@ pub struct Head {
     pub parts: OrdMap<u64, Part>,
     /// One with no ID is still [an object](Paper::object) of the archive.
     pub papers: OrdMap<Paper, Option<FileId>>,
-    /// The last time that an operator accepted the loss of whatever had come after the end.
+    /// The last time that a restore or an operator's choice gave up whatever had come after the end.
     #[serde(default)]
     pub went_back: Option<WentBack>,
 }
@@ -124,6 +125,10 @@ pub struct WentBack {
     /// The entries that were left.
     pub entries: u64,
     pub time: Timestamp,
+    /// Whether it has only ever been restored from archives that nothing showed to be older copies.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub is_routine: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,11 +171,29 @@ impl Head {
         self.papers.values().flatten().copied()
     }
 
-    /// Goes on from here, though there may have been more entries. Breaks' numbers skip ahead as versions do.
-    pub fn accept_loss(&mut self, time: Timestamp) {
-        let now = usize::try_from(time.as_millisecond()).unwrap_or(0);
-        self.last_break = if self.last_break < now { now } else { self.last_break + now };
-        self.went_back = Some(WentBack { entries: self.end.entries, time });
+    /// The files of entries that a backup lacked when it was restored, and that nobody has given up.
+    pub fn unlisted_parts(&self) -> impl Iterator<Item = Paper> {
+        let kept = self.parts.iter().filter(|(_, part)| part.given_up_by.is_none());
+        kept.map(|(before, _)| Paper::Entries(*before)).filter(|paper| !self.papers.contains_key(paper))
+    }
+
+    /// Goes on from here, though there may have been more entries.
+    ///
+    /// Breaks' numbers skip ahead as versions do, but to the time in microseconds, since one run takes many.
+    pub fn go_on(&mut self, time: Timestamp, is_routine: bool) {
+        self.skip_to(time.as_microsecond(), time, is_routine);
+    }
+
+    fn skip_to(&mut self, number: i64, time: Timestamp, is_routine: bool) {
+        let number = usize::try_from(number).unwrap_or(0);
+        self.last_break = if self.last_break < number { number } else { self.last_break + number };
+        let is_routine = is_routine && self.went_back.is_none_or(|earlier| earlier.is_routine);
+        self.went_back = Some(WentBack { entries: self.end.entries, time, is_routine });
+    }
+
+    /// As a cluster has it that has lost every file. Its registers are refused, and no number is used again.
+    pub fn without_files(&self) -> Self {
+        Self { papers: OrdMap::new(), ..self.for_backup() }
     }
 
     /// As a cluster has it that is founded from a backup.
@@ -180,7 +203,33 @@ impl Head {
     }
 }
 
+impl Rules {
+    fn skips_breaks_by_microseconds(self) -> bool {
+        self > Self::V0_7
+    }
+}
+
 impl State {
+    pub(crate) fn accept_loss_of_workpapers(&mut self, time: Timestamp) {
+        match self.rules.skips_breaks_by_microseconds() {
+            true => self.workpapers.go_on(time, false),
+            false => self.workpapers.skip_to(time.as_millisecond(), time, false),
+        }
+    }
+
+    /// Has a restored cluster take `paper` from its [object](Paper::object), in place of a file that cannot be read.
+    ///
+    /// If the object has only the `beginning` of a file of entries, the rest becomes a part of its own, which is lost.
+    pub fn replace_paper(&mut self, paper: Paper, beginning: Option<Part>) {
+        let replaced = self.workpapers.papers.insert(paper, None).flatten();
+        self.files.unlist(replaced, self.revision);
+        if let (Paper::Entries(before), Some(beginning)) = (paper, beginning) {
+            let (parts, kept) = (&mut self.workpapers.parts, beginning.end.entries);
+            let whole = parts.insert(before, beginning);
+            parts.extend(whole.map(|rest| (kept, rest)));
+        }
+    }
+
     /// The entries that no disk can take back. No other may be shown, or built upon.
     pub fn recorded_workpapers(&self) -> End {
         if self.awaits_workpaper() { self.workpapers.before_last } else { self.workpapers.end }
@@ -196,7 +245,7 @@ impl State {
     pub fn unarchived_workpapers(&self) -> usize {
         let suspects = match self.record.mended_at {
             Some(_) => self.workpapers.files().collect(),
-            None => self.inventory().unarchived.union(self.record.uploads.iter().map(|(_, id)| *id).collect()),
+            None => self.inventory().unarchived_originals.union(self.record.uploads.iter().map(|it| it.1).collect()),
         };
         suspects
             .iter()

@@ -31,8 +31,9 @@ mod stream;
 mod timeouts;
 mod write;
 
-pub use archived::{Audit, is_lack_of_copies};
+pub use archived::{Audit, archived_until, is_lack_of_copies, is_whole_in};
 pub use clock::ReadClock;
+pub use collect::WAITS_FOR_ARCHIVE;
 pub use entry::Entry;
 pub use ledger::query_log::Loss;
 pub use legacy::restore;

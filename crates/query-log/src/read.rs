@@ -18,9 +18,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Times that the spools are read while other nodes' rounds empty them.
 const ATTEMPTS: usize = 3;
 
-/// A backup reads so many of the newest objects. Of the others it compares only the names.
-const BACKUP_READS: usize = 2000;
-
 /// Entries, oldest first, as the log was when the reading began.
 pub struct Reading {
     filter: Filter,
@@ -100,7 +97,7 @@ impl QueryLog {
         timeout(self.links.timeouts.read, call).await.context("it is too slow")?
     }
 
-    /// Logs that `user` takes a backup, brings the archive up to date, and returns all that it may lack.
+    /// Logs that `user` takes a backup, brings the archive up to date, reads it back, and returns all that it may lack.
     ///
     /// A backup is wanted most before work on full disks, so its entry goes straight to the archive if no spool takes it.
     pub async fn back_up(self: &Arc<Self>, user: &str) -> Result<Vec<Loss>> {
@@ -112,7 +109,7 @@ impl QueryLog {
             round::add_from(links, packer.finish().await?, |_| {}).await.context(refusal)?;
         }
         let (collected, mut losses) = self.collect_with_losses(&Filter::default()).await?;
-        let scan = Scan::open_objects(&Objects::mending(links), &collected.round, BACKUP_READS).await;
+        let scan = Scan::open_objects(&Objects::mending(links), &collected.round).await;
         let mended = async {
             ensure!(collected.is_archived, "it has not taken the newest ones");
             self.mend(&collected.round, false).await

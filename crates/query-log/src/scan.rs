@@ -113,10 +113,10 @@ impl Scan {
         scan
     }
 
-    /// Reads the newest objects, about so many at `most`, and decodes no entry.
-    pub async fn open_objects(objects: &Objects, round: &Round, most: usize) -> Self {
+    /// Reads every object, and decodes no entry.
+    pub async fn open_objects(objects: &Objects, round: &Round) -> Self {
         let mut scan = Self { skims: true, ..Self::new(objects, round, &Filter::default(), Order::NewestFirst, None) };
-        while let Some(next) = scan.parts.first_entry().filter(|_| scan.fetched < most) {
+        while let Some(next) = scan.parts.first_entry() {
             if let Source::Piece(Content::Inline(_)) = next.get().source {
                 next.remove();
             } else {

@@ -135,6 +135,10 @@ impl Spool {
         Ok(made)
     }
 
+    pub fn last_round(&self) -> io::Result<Option<LastRound>> {
+        self.read_note(LAST_ROUND_FILE)
+    }
+
     /// `None` if the file is absent or damaged.
     fn read_note<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         Ok(unless_absent(fs::read(self.dir.join(name)))?.and_then(|text| line::parse(text.get(1..)?)))
@@ -272,7 +276,7 @@ impl Spool {
             let Some(file) = unless_absent(File::open(self.path(stream)))? else { continue };
             copies.insert(stream, StreamCopy { length: file.metadata()?.len(), header: read_header(file) });
         }
-        let (made, last_round) = (self.made()?, self.read_note(LAST_ROUND_FILE)?);
+        let (made, last_round) = (self.made()?, self.last_round()?);
         let has_legacy_files = !crate::legacy::spool_files(&self.dir)?.is_empty();
         Ok(Listing { copies, made, started: self.started, last_round, has_legacy_files })
     }

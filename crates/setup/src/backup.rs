@@ -9,6 +9,7 @@ use ledger::{Conflict, Genesis, Revision, State, workpapers::Paper};
 use query_log::Loss;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -34,7 +35,7 @@ pub struct Backup {
     pub archive_flaws: Vec<String>,
     /// The files of the workpapers that could not be read for it. [`Self::stream`] writes this last.
     #[serde(default, skip_serializing)]
-    pub lacking_papers: Vec<Paper>,
+    pub(crate) lacking_papers: BTreeSet<Paper>,
     /// The file that it was read from. One of 0.4.0 or earlier also has the query log, which is never held in memory.
     #[serde(skip)]
     pub file: Option<PathBuf>,

@@ -1,16 +1,20 @@
 //! The files of the workpapers in a backup. They may come to many gigabytes, so each has a line of the JSON to itself.
 
 use super::{Backup, checksum};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use archive::Archive;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use ledger::workpapers::Paper;
+use ledger::workpapers::{Head, Paper, Part};
+use ledger::{FileId, State};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use tokio::task::block_in_place;
+
+const HAS_CHANGED: &str = "the backup has changed";
 
 impl Backup {
     /// The text of its file, with each of the `papers` that could be read.
@@ -36,24 +40,117 @@ impl Backup {
         stream::iter([start]).chain(rest)
     }
 
+    pub fn has_paper(&self, paper: Paper) -> bool {
+        let is_listed = self.genesis.workpapers.as_ref().is_some_and(|head| head.papers.contains_key(&paper));
+        is_listed && !self.lacking_papers.contains(&paper)
+    }
+
+    /// The files that its registers need, and that it does not have.
+    pub fn lacking_papers(&self) -> BTreeSet<Paper> {
+        let unlisted = self.genesis.workpapers.iter().flat_map(Head::unlisted_parts);
+        unlisted.chain(self.lacking_papers.iter().copied()).collect()
+    }
+
     /// Leaves its papers in a new archive, from which the cluster takes them into its stores.
     pub(crate) async fn unpack_papers(&mut self, archive: &Archive) -> Result<()> {
-        let head = self.genesis.workpapers.as_mut().filter(|head| !head.parts.is_empty());
-        let (Some(head), Some(path)) = (head, &self.file) else { return Ok(()) };
-        head.papers.clear();
+        if self.genesis.workpapers.as_ref().is_some_and(|head| !head.parts.is_empty()) {
+            let unpacked = self.unpack(archive, |_| true).await?;
+            note_lacking_papers(self.lacking_papers().len());
+            let papers = unpacked.into_iter().map(|paper| (paper, None::<FileId>));
+            self.genesis.workpapers.get_or_insert_default().papers = papers.collect();
+        }
+        Ok(())
+    }
+
+    /// Makes an object of each of its papers that is wanted, and gives those.
+    async fn unpack(&self, archive: &Archive, is_wanted: impl Fn(&Paper) -> bool) -> Result<Vec<Paper>> {
+        let (path, mut unpacked) = (self.file.as_ref().context("the backup has no file")?, Vec::new());
         for line in BufReader::new(File::open(path)?).split(b'\n').skip(1) {
             if let Some(pair) = line?.strip_suffix(b",") {
-                let (paper, text): (Paper, &str) = serde_json::from_slice(pair).context("the backup has changed")?;
-                archive.put(&paper.object(), BASE64_STANDARD.decode(text)?.into()).await?;
-                head.papers.insert(paper, None);
+                let (paper, text): (Paper, &str) = serde_json::from_slice(pair).context(HAS_CHANGED)?;
+                if is_wanted(&paper) {
+                    archive.put(&paper.object(), BASE64_STANDARD.decode(text)?.into()).await?;
+                    unpacked.push(paper);
+                }
             }
         }
-        note_lacking_papers(self.lacking_papers.len());
+        Ok(unpacked)
+    }
+
+    /// Whether all of its entries are known to be the first of those that `head` has.
+    fn leads_to(&self, head: &Head) -> bool {
+        let was_recorded = self.archive.as_ref().is_some_and(|archive| !archive.was_behind);
+        was_recorded && self.genesis.workpapers.as_ref().is_some_and(|saved| saved.went_back == head.went_back)
+    }
+}
+
+/// The files of the registers that an archive lacks, by what a backup has of them.
+#[derive(Default)]
+pub struct Rescue {
+    pub whole: BTreeSet<Paper>,
+    /// Files of entries that have grown since the backup, each as it was then.
+    beginnings: BTreeMap<Paper, Part>,
+    /// How many it does not have whole.
+    lost: usize,
+}
+
+impl Rescue {
+    pub fn plan(lacking: BTreeSet<Paper>, head: &Head, backup: Option<&Backup>) -> Self {
+        let mut rescue = Self::default();
+        for &paper in &lacking {
+            let Some(backup) = backup.filter(|backup| backup.has_paper(paper)) else { continue };
+            let Paper::Entries(before) = paper else {
+                rescue.whole.insert(paper);
+                continue;
+            };
+            let saved = backup.genesis.workpapers.as_ref().and_then(|saved| saved.parts.get(&before));
+            let Some((saved, part)) = saved.zip(head.parts.get(&before)) else { continue };
+            if saved.end == part.end {
+                rescue.whole.insert(paper);
+            } else if saved.end.entries < part.end.entries && backup.leads_to(head) {
+                rescue.beginnings.insert(paper, saved.clone());
+            }
+        }
+        Self { lost: lacking.len() - rescue.whole.len(), ..rescue }
+    }
+
+    pub fn tell(&self) {
+        if let count @ 1.. = self.whole.len() {
+            eprintln!("note: the archive lacks {count} files of the registers of breaks, which the backup has whole");
+        }
+        for part in self.beginnings.values() {
+            let last = part.end.entries;
+            eprintln!(
+                "note: the archive lacks a file of the registers' entries, which the backup has up to entry {last}"
+            );
+        }
+        note_lacking_papers(self.lost);
+    }
+
+    /// Has the cluster that starts from `state` on `archive` take them from `backup`.
+    pub async fn carry_out(mut self, backup: Option<&Backup>, archive: &Archive, state: &mut State) -> Result<()> {
+        let count = self.whole.len() + self.beginnings.len();
+        let Some(backup) = backup.filter(|_| count > 0) else { return Ok(()) };
+        let papers = backup.unpack(archive, |it| self.whole.contains(it) || self.beginnings.contains_key(it)).await?;
+        ensure!(papers.len() == count, HAS_CHANGED);
+        papers.into_iter().for_each(|paper| state.replace_paper(paper, self.beginnings.remove(&paper)));
         Ok(())
     }
 }
 
-pub fn note_lacking_papers(count: usize) {
+/// Gives a `rehearsal` the papers that the cluster with `state` has yet to take into its stores.
+pub async fn copy_objects(state: &State, archive: &Archive, rehearsal: &Archive) -> Result<()> {
+    for (paper, _) in state.workpapers.papers.iter().filter(|(_, id)| id.is_none()) {
+        match archive.get(&paper.object()).await {
+            Ok(Some(bytes)) => rehearsal.put(&paper.object(), bytes).await?,
+            Ok(None) | Err(archive::Error::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn note_lacking_papers(count: usize) {
     if count > 0 {
         eprintln!(
             "note: {count} files of the registers of breaks are missing. The registers and packages that need them are refused \

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use archive::{Archive, Location};
 use consensus::Record;
 use corvid::B256;
-use ledger::SigningSecret;
+use jiff::Timestamp;
+use ledger::{SigningSecret, State};
 use store::OfflineStore;
 
 pub const UNFOUNDED: &str = "the archive's cluster never ran, so there is nothing to restore";
@@ -41,6 +42,21 @@ impl Predecessor {
             access.rotate_key(SigningSecret::Plain(secret), ledger::public_key(&secret));
         }
         Ok(backup)
+    }
+
+    /// How new the archive is, whose record ends in `state`. Only the operator can know whether the cluster ran later.
+    pub async fn describe_end(&self, state: &State) -> String {
+        let watermark = state.log.watermark.as_ref().map_or("has no certified block".into(), |watermark| {
+            let time = i64::try_from(watermark.time).ok().and_then(|time| Timestamp::from_millisecond(time).ok());
+            format!("ends at block {} of {:.0}", watermark.checkpoint.height, time.unwrap_or_default())
+        });
+        let log = query_log::archived_until(&self.archive).await;
+        let log = log.map_or("no query log".into(), |time| format!("the query log until {time:.0}"));
+        format!(
+            "The archive {watermark}, with {} entries of the registers and {log}.\n\
+             If the old cluster made changes after that, this is an older copy, and lacks them.",
+            state.recorded_workpapers().entries
+        )
     }
 
     /// Where the backup says that the archive is.

@@ -2,11 +2,11 @@
 
 use super::archiving::{self, Choice};
 use super::founding::{Admin, Founding, Keys, found};
-use super::missing_blocks::{self, Damage};
 use super::moving::Copies;
 use super::predecessor::{Predecessor, UNFOUNDED};
+use super::survey::Survey;
 use super::wrapping::WrappingKey;
-use super::{Backup, ClusterFile, Layout, chain_key};
+use super::{Backup, ClusterFile, Layout, chain_key, papers};
 use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Location};
 use consensus::Record;
@@ -20,13 +20,8 @@ const ADMIN: &str = "recovery";
 const WAYS_ON: &str =
     "Stop every node first, or give --take-over, which stops them for good, or --rehearse, which leaves them alone";
 
-const LACKS_THE_LOG: &str = "the archive was being mended, and may lack parts of the query log that the old cluster's disks have. A restore \
-    shuts those out. Start the old cluster, and wait until `status` says `archived through W`. If the disks are lost, give \
-    --accept-missing-blocks";
-
-const LACKS_WORKPAPERS: &str = "the archive lacks files of the registers of breaks that the old cluster's disks have, and \
-    nothing can make those again. Start the old cluster, and run `ledgerproof check` until it is clean. \
-    If the disks are lost, give --accept-missing-blocks";
+const KEEP_THE_DISKS: &str = "Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. \
+    If the disks are lost, or have no copy either, give --accept-missing-blocks";
 
 const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
     upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
@@ -68,7 +63,7 @@ pub struct Restore {
     /// Even if the archive is an old copy, or the place that the backup names is gone. The changes that only a later one has are given up
     #[arg(long, conflicts_with = "accept_loss")]
     accept_older_copy: bool,
-    /// Even if only the old cluster's disks have some certified blocks, or parts of the query log. The blocks are then fetched from the chain, and those parts are lost
+    /// Even if only the old cluster's disks have some certified blocks, files of the registers of breaks or parts of the query log. The blocks are then fetched from the chain, and the rest is lost
     #[arg(long, conflicts_with = "accept_loss")]
     accept_missing_blocks: bool,
     /// The chain's operator has settled the dispute of checkpoints, and every source serves the branch that stands
@@ -99,7 +94,7 @@ impl Restore {
         ensure!(!self.take_over, NAMES_NO_ARCHIVE);
         ensure!(self.accept_loss || self.rehearse, NEEDS_CONSENT);
         backup.genesis.awaits_settled_tip = true;
-        backup.genesis.workpapers.get_or_insert_default().accept_loss(Timestamp::now());
+        backup.genesis.workpapers.get_or_insert_default().go_on(Timestamp::now(), false);
         let cluster =
             found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup).await?, ADMIN).await?;
         eprintln!(
@@ -118,8 +113,10 @@ impl Restore {
         );
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
         Copies::of(&old.archive, &old.keys.archive, None, self.accept_older_copy).compare().await?;
-        self.check_record(old, &record).await?;
-        self.skip_numbers(&mut record)?;
+        let mut survey = Survey::of(old);
+        self.check_record(&mut survey, &record).await?;
+        let (rescue, is_older_copy) = (survey.rescue(&record.state).await?, self.is_older_copy(old, &record).await?);
+        go_on_from(&mut record, is_older_copy)?;
         let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
             &self.layout,
@@ -133,10 +130,13 @@ impl Restore {
             old.archive.lend_packs(&archive).await?;
             store::reserve_packs(&old.archive, &name, &record.state).await?;
             query_log::restore(&archive, None).await?;
+            papers::copy_objects(&record.state, &old.archive, &archive).await?;
+            rescue.carry_out(old.backup.as_ref(), &archive, &mut record.state).await?;
             let admin = Admin::add(&mut copy, ADMIN, &keys.wrapping)?;
-            let is_ours = record.for_rehearsal().take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
+            let record = record.for_rehearsal();
+            let is_ours = record.take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
             ensure!(is_ours, "another rehearsal has just begun in {place}");
-            founding.write(copy, admin, &keys)
+            founding.write(with_lost_registers(copy, &record.state), admin, &keys)
         };
         let cluster = cluster.await;
         if cluster.is_err() {
@@ -151,12 +151,13 @@ impl Restore {
         // A new chain key is checked while the old cluster still runs.
         let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
-        self.check_record(old, &record).await?;
+        let mut survey = Survey::of(old);
+        self.check_record(&mut survey, &record).await?;
         // A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
         let mut others =
             Copies::of(&old.archive, &old.keys.archive, old.named_place().cloned(), self.accept_older_copy);
         others.unused(None).await?;
-        self.check_disks_are_needless(old, &record).await?;
+        self.check_disks_are_needless(&mut survey, &record).await?;
         if self.take_over {
             founding.begin()?;
             Record::stop(&old.archive, founding.cluster()).await?;
@@ -168,13 +169,15 @@ impl Restore {
         }
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
         let copies = others.unused(None).await?;
-        self.skip_numbers(&mut record)?;
+        let (rescue, is_older_copy) = (survey.rescue(&record.state).await?, self.is_older_copy(old, &record).await?);
+        go_on_from(&mut record, is_older_copy)?;
         let mut backup = old.backup_of(&record).await?;
         // What is lost may have shown a higher W.
-        backup.genesis.awaits_settled_tip |= self.accept_older_copy;
+        backup.genesis.awaits_settled_tip |= is_older_copy;
         let mut backup = self.revive(backup).await?;
         let admin = Admin::add(&mut backup, ADMIN, &old.keys.wrapping)?;
         founding.begin()?;
+        rescue.carry_out(old.backup.as_ref(), &old.archive, &mut record.state).await?;
         let has_unmoved_log = !record.state.query_log.pieces.is_empty();
         let is_ours = record.take_over(&old.archive, founding.cluster(), backup.genesis.clone()).await?;
         ensure!(is_ours, "the old cluster is alive, or another restore runs: the record has just grown. {WAYS_ON}");
@@ -190,41 +193,36 @@ impl Restore {
             }
         }
         old.archive.note_arrival().await?;
-        founding.write(backup, admin, &old.keys)
+        founding.write(with_lost_registers(backup, &record.state), admin, &old.keys)
     }
 
     /// Refuses what the operator cannot have meant, while the old cluster can still be started.
-    async fn check_record(&self, old: &Predecessor, Record { state, .. }: &Record) -> Result<()> {
+    async fn check_record(&self, survey: &mut Survey<'_>, Record { state, .. }: &Record) -> Result<()> {
         // A restore that was cut short may have resolved it already.
         let has_had_dispute = state.log.conflict.is_some() || !state.resolved_disputes.is_empty();
         ensure!(has_had_dispute || !self.dispute_resolved || self.chain_key.is_some(), NO_DISPUTE);
         let keeps_key = self.chain_key.zip(state.chain).is_none_or(|(key, chain)| key == chain.key);
         ensure!(keeps_key || self.accept_missing_blocks || self.rehearse, FETCHES_AGAIN);
-        if let missing @ 1.. = missing_blocks::unlisted(&old.archive, state).await? {
+        if let missing @ 1.. = survey.unlisted_blocks(state).await? {
             eprintln!("note: the archive lacks {missing} certified blocks, which are a gap until a source serves them");
         }
-        super::papers::note_lacking_papers(missing_blocks::lost_workpapers(&old.archive, state).await?);
+        survey.rescue(state).await?.tell();
+        println!("{}", survey.old.describe_end(state).await);
         Ok(())
     }
 
-    async fn check_disks_are_needless(&self, old: &Predecessor, Record { state, .. }: &Record) -> Result<()> {
-        if self.accept_missing_blocks {
+    async fn check_disks_are_needless(&self, survey: &mut Survey<'_>, Record { state, .. }: &Record) -> Result<()> {
+        if self.accept_missing_blocks || survey.only_on_disks(state).await?.is_empty() {
             return Ok(());
         }
-        let damage = Damage::find(&old.archive, state).await?;
-        let mut on_disks = damage.blocks_only_on_disks(state);
-        if on_disks > 0 {
-            // A cluster that runs may have replaced those files while they were read.
-            on_disks = damage.blocks_only_on_disks(&old.record().await?.state);
-        }
+        // A cluster that runs may have replaced those files while they were read.
+        let lacking = survey.only_on_disks(&survey.old.record().await?.state).await?;
         ensure!(
-            on_disks == 0,
-            "the archive lacks {on_disks} certified blocks that the old cluster's disks have, and a restore shuts those out. \
-             Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. If the disks \
-             are lost, give --accept-missing-blocks"
+            lacking.is_empty(),
+            "the archive lacks {} that the old cluster's disks have, as far as it can tell, and a restore shuts those out. \
+             {KEEP_THE_DISKS}",
+            lacking.join(", and ")
         );
-        ensure!(damage.workpapers_only_on_disks(state) == 0, LACKS_WORKPAPERS);
-        ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         Ok(())
     }
 
@@ -238,14 +236,9 @@ impl Restore {
         Ok(backup)
     }
 
-    /// A later copy of the archive may have given out more versions, and nothing can show that there was none.
-    fn skip_numbers(&self, Record { state, .. }: &mut Record) -> Result<()> {
-        let now = Timestamp::now();
-        state.skip_versions(now.as_millisecond().try_into()?);
-        if self.accept_older_copy {
-            state.workpapers.accept_loss(now);
-        }
-        Ok(())
+    /// Whether the operator has said that the archive is an older copy, now or to `set-archive`.
+    async fn is_older_copy(&self, old: &Predecessor, record: &Record) -> Result<bool> {
+        Ok(self.accept_older_copy || record.is_cut_short(&old.archive).await?)
     }
 
     /// What the options say counts before what the backup says.
@@ -260,4 +253,20 @@ impl Restore {
         let archive = Archive::open(&location, key.clone())?;
         Ok(Predecessor { location, archive, keys: Keys { wrapping, archive: key }, backup })
     }
+}
+
+/// A later copy of the archive may have given out more versions and IDs, and had more entries of the registers. Nothing
+/// can show that there was none.
+fn go_on_from(Record { state, .. }: &mut Record, is_older_copy: bool) -> Result<()> {
+    let now = Timestamp::now();
+    state.skip_versions(now.as_millisecond().try_into()?);
+    state.workpapers.go_on(now, !is_older_copy);
+    Ok(())
+}
+
+/// The founders read their file only if the archive is lost before they first start. The registers are then lost too, and
+/// must not pass for empty.
+fn with_lost_registers(mut founders: Backup, state: &ledger::State) -> Backup {
+    founders.genesis.workpapers = Some(state.workpapers.without_files());
+    founders
 }

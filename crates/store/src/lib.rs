@@ -40,7 +40,8 @@ mod survey;
 mod threads;
 mod tree;
 
-pub use archived::{Traffic, collect::reserve_packs, offline::OfflineStore, room::Shortfall};
+pub use archived::collect::{has_pack_of, reserve_packs};
+pub use archived::{Traffic, offline::OfflineStore, room::Shortfall};
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;

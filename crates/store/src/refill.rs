@@ -2,10 +2,11 @@
 //!
 //! The ledger forgets who had a lost copy, and repair may make it anywhere. So such a store waits until no file is left
 //! that is short of copies on stores that are up, and has none here. A file that no such store has cannot be repaired, and
-//! is waited for only as long as a restart may take.
+//! is waited for only as long as a restart may take. So is what the stores have yet to fetch of all that must be kept, since
+//! there may be more of that than questions should wait for.
 
 use crate::{durable, repair::GRACE};
-use ledger::{COPIES, File, NodeName, State};
+use ledger::{COPIES, File, NodeName, State, keeping::Kind};
 use std::{fs, path::PathBuf, time::Instant};
 
 pub(crate) struct Refill {
@@ -55,7 +56,7 @@ impl Refill {
             file.copy_on(node).is_none() && !is_safe && counts.iter().any(|count| short.contains(count))
         };
         let mut awaited = state.files.all().values().filter(|file| is_awaited(file)).peekable();
-        let is_repaired = awaited.peek().is_none();
+        let is_repaired = awaited.peek().is_none() && Kind::all().all(|kind| state.lack(kind).unstored == 0);
         let is_stranded = awaited.all(|file| !file.copies.iter().any(|copy| is_up(&copy.node)));
         self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
         if is_repaired || self.stranded_since.is_some_and(|since| now - since >= GRACE) {

@@ -40,7 +40,9 @@ pub struct Schedule {
     pub last_runs: BTreeMap<(Compared, String), LastRun>,
     /// The first and the last entry of each lost file that may have been about it, and was given up.
     pub given_up: Vec<(u64, u64)>,
-    /// When the registers went back to an earlier state, and the funds with a last run from before that, if any has one.
+    /// When the registers last went on from a copy, and the funds that may have had later entries, if any may.
+    ///
+    /// Those have a last run from before then. If the copy was known to be older, an explanation from before counts too.
     pub stale: Option<(Timestamp, BTreeSet<String>)>,
 }
 
@@ -82,6 +84,16 @@ impl Reader<'_> {
         }
         if !schedule.runs.is_empty() {
             schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));
+        }
+        if let Some(back) = self.went_back.filter(|it| !it.is_routine) {
+            // A new run keeps an explanation and its approval, though a lost entry may have replaced them.
+            let is_old = |row: &&Row| {
+                let explained = self.visible(row.id, Some(period)).and_then(|it| it.standing.explained.clone());
+                row.state.stands() && explained.is_some_and(|it| it.origin.entry <= back.entries)
+            };
+            for row in schedule.breaks.iter().filter(is_old) {
+                schedule.stale.get_or_insert((back.time, BTreeSet::new())).1.insert(row.finding.fund.to_string());
+            }
         }
         Ok(schedule)
     }

@@ -16,6 +16,7 @@ struct Firm {
     last_break: usize,
     disputed_from: Option<u64>,
     resolved: Vec<u64>,
+    went_back: Option<ledger::workpapers::WentBack>,
 }
 
 /// A run that says the same of every break.
@@ -108,7 +109,7 @@ impl Firm {
     fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
         let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
         let (user, disputes) = (&user(name), Disputes { from: self.disputed_from, resolved: &self.resolved });
-        read(Reader { registers, through, user, periods, last_break: *last_break, went_back: None, disputes })
+        read(Reader { registers, through, user, periods, last_break: *last_break, went_back: self.went_back, disputes })
     }
 
     fn add(&mut self, by: &str, decide: impl FnOnce(Reader) -> Result<Act>) -> Result<()> {
@@ -587,4 +588,22 @@ fn the_stored_form_of_entries_is_read() {
     let last = firm.read("ann", |it| it.registers()).unwrap()[0].last_run.basis;
     firm.save(terms_of(last, &["Oak"]), &[]);
     assert_eq!(firm.list(false), "B-1 -2 Cleared, B-2 -2 Cleared");
+}
+
+#[test]
+fn after_an_accepted_loss_a_package_warns_until_its_breaks_are_explained_anew_too() {
+    for is_routine in [true, false] {
+        let mut firm = Firm::default();
+        let is_warned =
+            |firm: &Firm| firm.read("ann", |it| it.schedule(name("Q1"), &names(&["oak"]))).unwrap().stale.is_some();
+        firm.close("Q1", basis(0, 9));
+        firm.balances(9, &[balance("oak", 1, 5)]);
+        firm.sign_off_in("Q1", 1);
+        firm.went_back = Some(ledger::workpapers::WentBack { entries: 3, time: Default::default(), is_routine });
+        assert!(is_warned(&firm));
+        firm.balances(9, &[balance("oak", 1, 5)]);
+        assert_eq!((firm.package("Q1").as_str(), is_warned(&firm)), ("B-1 5 Approved", !is_routine));
+        firm.sign_off_in("Q1", 1);
+        assert!(!is_warned(&firm));
+    }
 }

@@ -166,11 +166,14 @@ impl Storage for Bucket {
     }
 
     async fn list(&self, folder: &str, from: Option<String>) -> Result<Page> {
-        let prefix = Some(format!("{}/", self.path(folder))).filter(|prefix| prefix != "/");
+        let own = self.path(folder);
+        let prefix = Some(format!("{own}/")).filter(|prefix| prefix != "/");
         let options = PaginatedListOptions { delimiter: Some("/".into()), page_token: from, ..Default::default() };
         let page = self.store.list_paginated(prefix.as_deref(), options).await.map_err(explain)?;
         let paths = page.result.objects.iter().map(|object| &object.location).chain(&page.result.common_prefixes);
-        Ok(Page { names: paths.filter_map(|path| path.filename().map(String::from)).collect(), next: page.page_token })
+        // Some tools and stores mark a folder with an empty object, whose name is the folder's and a slash.
+        let names = paths.filter(|path| **path != own).filter_map(|path| path.filename().map(String::from));
+        Ok(Page { names: names.collect(), next: page.page_token })
     }
 
     fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {
@@ -221,6 +224,25 @@ mod tests {
             io::copy(&mut second, &mut io::sink())
         });
         assert!(bucket.create("a", "bytes".into(), &Progress::default()).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_folders_own_marker_is_none_of_its_objects() {
+        let (bucket, listener) = bucket_at_listener();
+        let object = |key| {
+            format!(
+                "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2004-02-03T05:06:00Z</LastModified></Contents>"
+            )
+        };
+        let objects = ["record/007/", "record/007/000", "record/007/001"].map(object).concat();
+        let body = format!("<ListBucketResult>{objects}</ListBucketResult>");
+        std::thread::spawn(move || {
+            let mut connection = listener.accept()?.0;
+            connection.peek(&mut [0])?;
+            write!(connection, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())?;
+            io::copy(&mut connection, &mut io::sink())
+        });
+        assert_eq!(bucket.list("record/007", None).await.unwrap().names, ["000", "001"]);
     }
 
     /// The first header of the next request whose name starts with `name`.

@@ -9,11 +9,12 @@ use crate::record::{End, Entry, Header, Record, Snapshot};
 use crate::rule;
 use crate::types::{Encoded, encode, seats};
 use archive::{Error, Position};
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Command, RecordStep, State, Urgency, Voters};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use std::{convert::Infallible, ops::RangeInclusive, time::Duration};
+use std::ops::{Range, RangeInclusive};
+use std::{convert::Infallible, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -37,8 +38,11 @@ const BYTES_PER_SNAPSHOT: usize = 128 << 20;
 
 /// What a replay needs is read again at this pace.
 const SCRUB_REST: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(30);
-const ENTRIES_PER_SCRUB: usize = 8;
+const ENTRIES_AT_ONCE: usize = 8;
 const SCRUBBED_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+
+/// However many entries a replay needs, all are read again within about this time, unless they are too large for the pace.
+const SCRUB_PASS: Duration = Duration::from_mins(3);
 
 /// The snapshot is read again after this many times as long as the last reading took.
 const SNAPSHOT_SCRUB_SHARE: u32 = 1000;
@@ -66,6 +70,8 @@ struct Writer<'a> {
     /// `None` while the record lacks something that a replay needs.
     last: Mutex<Last>,
     overrules: Mutex<u64>,
+    /// Whether it has committed a [`RecordStep::Mend`], and has written no entry since.
+    is_mending: Mutex<bool>,
 }
 
 impl LocalNode {
@@ -77,7 +83,8 @@ impl LocalNode {
     }
 
     async fn keep_writing(&self, member: &LocalMember, raft: &Raft) -> Infallible {
-        let writer = Writer { local: self, member, raft, last: Mutex::default(), overrules: Mutex::default() };
+        let (last, overrules, is_mending) = Default::default();
+        let writer = Writer { local: self, member, raft, last, overrules, is_mending };
         let (mut is_flawed, mut told) = (false, None);
         loop {
             let setback = match writer.find_end(is_flawed).await {
@@ -195,7 +202,7 @@ impl Writer<'_> {
                     record.start_anew(&header).await?
                 }
             };
-            *self.last.lock() = Some((position, header));
+            (*self.last.lock(), *self.is_mending.lock()) = (Some((position, header)), false);
             // This process may have been frozen since the check above.
             self.local.check_owner().await?;
             self.commit(RecordStep::Recorded(end)).await?;
@@ -220,8 +227,10 @@ impl Writer<'_> {
     async fn begin_mending(&self) -> Result<(), Setback> {
         self.local.compare_archives(&self.voters(), self.local.member_addresses()).await.require_shared()?;
         *self.local.owned.lock() = None;
-        if self.local.replica.view().record.mended_at.is_none() {
+        // The repairs that an earlier mend began may have gone to an archive that is lost again.
+        if !*self.is_mending.lock() || self.local.replica.view().record.mended_at.is_none() {
             self.commit(RecordStep::Mend).await?;
+            *self.is_mending.lock() = true;
         }
         Ok(())
     }
@@ -232,7 +241,7 @@ impl Writer<'_> {
         loop {
             let view = self.local.replica.view();
             let spacing = match view.urgency() {
-                _ if view.record.mended_at > Some(last.snapshot.at.revision) => {
+                _ if view.last_mend() > Some(last.snapshot.at.revision) => {
                     return Err(Error::Damaged { name: "record".into() });
                 }
                 _ if self.voters() != view.record.voters => return Ok(()),
@@ -279,19 +288,19 @@ impl Writer<'_> {
 
     /// Reads the last entry, the others that a replay needs and their snapshot, over and over, until one is not whole.
     async fn scrub(&self) -> archive::Result<Infallible> {
-        let (record, started, mut next) = (&self.local.record, Instant::now(), 0);
+        let (record, started, mut pass) = (&self.local.record, Instant::now(), ScrubPass::default());
         let (mut entries_due, mut snapshot_due) = (Instant::now(), Instant::now());
         loop {
-            sleep(record.0.archive().rest(started.elapsed(), SCRUB_REST)).await;
+            let rest = record.0.archive().rest(started.elapsed(), SCRUB_REST);
+            sleep(rest).await;
             let Some((position, Header { snapshot, .. })) = self.last.lock().clone() else { continue };
-            next = snapshot.at.number.max(if next < position.number { next } else { 0 });
-            let count = if Instant::now() >= entries_due { ENTRIES_PER_SCRUB } else { 0 };
-            let numbers = Vec::from_iter((next..position.number).take(count));
-            next += numbers.len() as u64;
-            let read = async |number| Ok(size(&record.get(number).await?.ok_or(Error::Lacks { number })?.requests));
+            let is_due = Instant::now() >= entries_due;
+            let numbers = if is_due { pass.next(snapshot.at.number..position.number, rest) } else { 0..0 };
+            let read =
+                |number| async move { Ok(size(&record.get(number).await?.ok_or(Error::Lacks { number })?.requests)) };
             let scrubbed = async {
-                let ((), sizes) =
-                    tokio::try_join!(record.0.confirm(position), try_join_all(numbers.into_iter().map(read)))?;
+                let sizes = stream::iter(numbers).map(read).buffer_unordered(ENTRIES_AT_ONCE).try_collect::<Vec<_>>();
+                let ((), sizes) = tokio::try_join!(record.0.confirm(position), sizes)?;
                 let pause = Duration::from_secs_f64(sizes.iter().sum::<usize>() as f64 / SCRUBBED_BYTES_PER_SECOND);
                 entries_due = entries_due.max(Instant::now() + pause);
                 if let began = Instant::now()
@@ -310,6 +319,40 @@ impl Writer<'_> {
     }
 }
 
+/// The entries that the present pass has yet to read. Later ones wait for the next, so a record that grows delays no pass.
+#[derive(Default)]
+struct ScrubPass(Range<u64>);
+
+impl ScrubPass {
+    /// Those of the `needed` entries to read after a `rest`.
+    fn next(&mut self, needed: Range<u64>, rest: Duration) -> Range<u64> {
+        let share = needed.end.saturating_sub(needed.start) as f64 * rest.div_duration_f64(SCRUB_PASS);
+        let left = self.0.start.max(needed.start)..self.0.end.min(needed.end);
+        let left = if left.is_empty() { needed } else { left };
+        let end = left.end.min(left.start + (share.ceil() as u64).max(ENTRIES_AT_ONCE as u64));
+        self.0 = end..left.end;
+        left.start..end
+    }
+}
+
 fn size(requests: &[Encoded]) -> usize {
     requests.iter().map(|request| request.0.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_entry_is_read_again_within_minutes_however_fast_the_record_grows() {
+        let rest = *SCRUB_REST.end();
+        for (mut last, growth) in [(ENTRIES_PER_SNAPSHOT, 0), (20, 10), (20, 40)] {
+            let (mut pass, mut unread_for) = (ScrubPass::default(), Duration::ZERO);
+            for _ in 0..20 {
+                unread_for = if pass.next(1..last, rest).contains(&3) { Duration::ZERO } else { unread_for + rest };
+                assert!(unread_for <= SCRUB_PASS, "{last} entries, and {growth} more in each rest");
+                last += growth;
+            }
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! The record as `restore` uses it, with no cluster running.
 
-use super::{Entry, Header, RecordLog, apply, closing, refused};
+use super::{CUT_SHORT, Entry, Header, RecordLog, apply, closing, refused};
 use archive::{Archive, Error, Position, Result};
 use ledger::{Generation, Genesis, Mark, State};
 use std::collections::BTreeSet;
@@ -29,6 +29,25 @@ impl Record {
             writers.extend(log.get_sound(earlier).await?.map(|entry| entry.header.cluster));
         }
         Ok(Some(Self { state, position, writers, overrules: header.overrules }))
+    }
+
+    /// Whether `archive` has the last entry that `state` knows to be recorded, and the snapshot that this names.
+    ///
+    /// `None` while the record has yet to start anew after damage. It takes two requests, and reads no other entry.
+    pub async fn has_end_of(archive: &Archive, state: &State) -> Result<Option<bool>> {
+        let entry = RecordLog::new(archive).get_sound(state.record.head.number).await?;
+        match entry.map(|entry| entry.header).filter(|header| header.end == state.record.head) {
+            None => Ok(Some(false)),
+            Some(header) if state.last_mend() > Some(header.snapshot.at.revision) => Ok(None),
+            Some(header) => archive.has(&header.snapshot.name()).await.map(Some),
+        }
+    }
+
+    /// Whether an operator has [accepted it](Self::note_cut_short) as an older copy, and no cluster has run on it since.
+    pub async fn is_cut_short(&self, archive: &Archive) -> Result<bool> {
+        let noted = RecordLog::new(archive).text_of(CUT_SHORT).await?.and_then(|last| last.parse().ok());
+        // The entries that stop a cluster add nothing to its state.
+        Ok(noted.is_some_and(|last| (self.state.record.head.number..=self.position.number).contains(&last)))
     }
 
     /// The number of the last entry in `archive`, sound or not, or 0.
@@ -75,9 +94,9 @@ impl Record {
         archive.put(super::MADE_FOR, cluster.to_owned().into()).await
     }
 
-    /// Notes that a lost copy may have had later entries. Members whose disks lack those then give them up.
+    /// Notes that a lost copy may have had later entries. The members that start on it then give those up.
     pub async fn note_cut_short(archive: &Archive) -> Result<()> {
-        archive.put(super::CUT_SHORT, Self::length(archive).await?.to_string().into()).await
+        archive.put(CUT_SHORT, Self::length(archive).await?.to_string().into()).await
     }
 
     /// Whether `restore` has given `archive` to another cluster. That of 0.5.0 named no owner, and left only its entries.

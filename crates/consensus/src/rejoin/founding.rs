@@ -214,14 +214,19 @@ impl LocalNode {
         let ended = surveyor.others.iter().map(|(other, _)| other.ended).chain([self.ended.load(Ordering::Relaxed)]);
         let before = ended.fold(before, u64::max);
         let mut steps = Vec::from_iter(open.zip(state.current()).and_then(|(end, state)| record::closing(state, end)));
-        let is_present = |name: &NodeName| present.iter().any(|(member, _)| member.name == *name);
+        // A new disk has nothing to show that no change is lost.
+        let has_log = |member: &Standing| member.last.is_some_and(|(.., index)| index > 0) || member.remembered > 0;
+        let is_witness = |name: &NodeName| present.iter().any(|(member, _)| member.name == *name && has_log(member));
         if mends_after.is_some()
             && reached > Revision(0)
-            && !is_majority(&names(&seats(&member.membership())), is_present)
+            && !is_majority(&names(&seats(&member.membership())), is_witness)
         {
-            tracing::warn!("the record lacks part of the ledger and most voters are given up, so changes may be lost");
+            tracing::warn!(
+                "the record lacks part of the ledger and most voters are given up or empty, so changes may be lost"
+            );
             steps.extend(giving_up(false));
-        } else if mends_after.is_none() && self.record.is_cut_short_at(end.last).await? {
+        } else if self.record.is_cut_short_at(end.last).await? {
+            // Disks that are ahead of the copy may still be behind the archive that was lost.
             steps.extend(giving_up(false));
         }
         steps.extend(mends_after.and(state.current()).map(|_| mending()));

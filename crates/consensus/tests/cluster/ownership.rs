@@ -167,6 +167,31 @@ fn disks_that_have_no_more_than_an_older_copy_give_up_what_it_lacks() {
 }
 
 #[test]
+fn disks_that_are_ahead_of_an_older_copy_give_up_what_may_have_come_later_still() {
+    let (mut cluster, image) = far_past_an_image();
+    cluster.kill_all();
+    cluster.archive.roll_back(&image);
+    block_on(consensus::Record::note_cut_short(&cluster.archive.archive())).unwrap();
+    cluster.start_all(0..3);
+    assert!(cluster.read(0).is_restoring());
+}
+
+#[test]
+fn new_disks_do_not_show_that_the_last_old_one_has_all_that_a_lost_archive_had() {
+    for (wiped, may_lack) in [(1, false), (2, true)] {
+        let mut cluster = founded();
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        cluster.write(0);
+        cluster.kill_all();
+        let remade = cluster.archive.emptied();
+        cluster.archive.roll_back(&remade.image());
+        (0..wiped).for_each(|n| cluster.wipe(n));
+        cluster.start_all(0..3);
+        assert_eq!(cluster.read(2).is_restoring(), may_lack);
+    }
+}
+
+#[test]
 fn a_replaced_cluster_that_remembers_more_than_its_successor_has_recorded_stays_down() {
     let (mut old, image) = far_past_an_image();
     old.kill_all();

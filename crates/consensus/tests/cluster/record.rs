@@ -202,6 +202,20 @@ fn a_running_leader_mends_a_record_that_is_rolled_back_or_damaged() {
 }
 
 #[test]
+fn the_record_starts_anew_even_if_the_stores_have_listed_the_archive_before_the_leader_looks() {
+    let cluster = settled(3);
+    let (node, before) = (cluster.node(0), snapshots(&cluster));
+    let submit = |command: Command| eventually("a commit", || node.block_on(node.ledger.submit(command.clone())).ok());
+    // The leader is busy with this change for as long as the archive is gone.
+    cluster.archive.set(Fault::Gone);
+    assert_eq!(cluster.try_write(0), None);
+    submit(Command::Record(ledger::RecordStep::Mend));
+    submit(Command::ReportArchive(ledger::ArchiveReport::Listed(cluster.read(0).revision)));
+    cluster.archive.set(Fault::None);
+    eventually("a new snapshot", || Some(snapshots(&cluster)).filter(|now| now.iter().any(|it| !before.contains(it))));
+}
+
+#[test]
 fn a_start_on_a_record_that_lacks_something_needs_every_voter_and_mends_it() {
     let mut cluster = settled(3);
     let image = cluster.archive.image();

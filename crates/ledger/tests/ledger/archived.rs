@@ -5,7 +5,7 @@ use crate::fixture::{Fixture, NODES, assert_invalid, node, span};
 use ledger::{
     ArchiveCopy, ArchiveReport, Command, CopyName, File, FileCopy, FileId, Genesis, Loss, Outcome, Refusal, Task, Work,
 };
-use ledger::{accounts::Family, runs::RunTask};
+use ledger::{accounts::Family, keeping::Kind, runs::RunTask};
 
 impl Fixture {
     /// Stores the lowest pending range, with its files as `edit` leaves them.
@@ -144,6 +144,37 @@ fn blocks_count_as_missing_until_their_upload_is_recorded() {
     assert_eq!((ledger.state.unarchived_blocks(), ledger.state.urgency()), (64, ledger::Urgency::Medium));
     ledger.record();
     assert_eq!(ledger.state.unarchived_blocks(), 0);
+}
+
+#[test]
+fn blocks_that_the_archive_lacked_count_as_missing_until_their_replacement_is_recorded() {
+    for was_uploaded in [false, true] {
+        let mut ledger = Fixture::recording();
+        ledger.store_next();
+        ledger.record();
+        ledger.report(ArchiveReport::Damaged(ledger.first_copy()));
+        if was_uploaded {
+            ledger.upload(ledger.first_file().id);
+        }
+        let holder = ledger.acquire(Task::Rewrite(span(0, 64)));
+        ledger.commit(&holder, Work::Rewrite(vec![holder.segment(&ledger.branch, span(0, 64))])).unwrap();
+        assert_eq!(ledger.state.lack(Kind::Blocks).unarchived, 64);
+        ledger.record();
+        assert_eq!(ledger.state.lack(Kind::Blocks).unarchived, 0);
+    }
+}
+
+#[test]
+fn the_query_log_is_back_only_once_the_record_says_so() {
+    for damage in [Command::Record(ledger::RecordStep::Mend), Command::ReportArchive(ArchiveReport::QueryLogDamaged)] {
+        let mut ledger = Fixture::recording();
+        ledger.run(damage).unwrap();
+        ledger.record();
+        ledger.report(ArchiveReport::QueryLogPutBack(ledger.state.revision));
+        assert_eq!(ledger.state.lack(Kind::QueryLog).unarchived, 1);
+        ledger.record();
+        assert_eq!(ledger.state.lack(Kind::QueryLog).unarchived, 0);
+    }
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use crate::fixture::Fixture;
 use corvid::B256;
-use ledger::workpapers::{Append, Change, End, Paper};
+use ledger::keeping::{Kind, Lack};
+use ledger::workpapers::{Append, Change, End, Head, Paper};
 use ledger::{ArchiveReport, Command, File, FileId, Outcome, Refusal, Role, Subject, Task, User, Work};
 
 fn ann() -> User {
@@ -94,11 +95,55 @@ fn after_an_accepted_loss_no_number_of_a_break_is_used_again_even_by_a_slow_cloc
     let mut ledger = with_ann();
     ledger.append_as(|it, _| it.last_break = 7).0.unwrap();
     ledger.record();
-    for (millisecond, last_break) in [(9000, 9000), (5000, 14_000)] {
+    for (millisecond, last_break) in [(9000, 9_000_000), (5000, 14_000_000)] {
         ledger.run(Command::AcceptLoss(millisecond)).unwrap();
         let head = &ledger.state.workpapers;
         assert_eq!((head.last_break, head.went_back.map(|it| it.entries)), (last_break, Some(1)));
     }
+}
+
+#[test]
+fn a_second_restore_of_one_backup_skips_the_numbers_of_a_large_run_that_took_a_second() {
+    let (mut first, mut second) = (Head::default(), Head::default());
+    let time = jiff::Timestamp::from_second(1_800_000_000).unwrap();
+    first.go_on(time, false);
+    second.go_on(time + std::time::Duration::from_secs(1), false);
+    assert!(second.last_break >= first.last_break + 1_000_000);
+}
+
+#[test]
+fn the_registers_count_as_unarchived_until_each_file_is_back_and_recorded() {
+    let mut ledger = with_ann();
+    ledger.append_as(|_, _| ()).0.unwrap();
+    ledger.record();
+    let (id, unarchived) = (ledger.workpaper_files()[0], |it: &Fixture| it.state.lack(Kind::Registers).unarchived);
+    assert_eq!(ledger.state.lack(Kind::Registers), Lack::default());
+    ledger.run(Command::Record(ledger::RecordStep::Mend)).unwrap();
+    assert_eq!(unarchived(&ledger), 1);
+    for report in [ArchiveReport::Damaged(vec![(id, id)]), ArchiveReport::Listed(ledger.state.revision)] {
+        ledger.run(Command::ReportArchive(report)).unwrap();
+    }
+    assert_eq!(unarchived(&ledger), 1);
+    ledger.upload(id);
+    assert_eq!(unarchived(&ledger), 1);
+    ledger.record();
+    assert_eq!(unarchived(&ledger), 0);
+}
+
+#[test]
+fn after_a_restore_the_registers_count_as_unstored_until_two_stores_have_them() {
+    let mut old = with_ann();
+    old.append_as(|_, _| ()).0.unwrap();
+    let mut new = old.successor(|_| ());
+    for store in ["a", "b"] {
+        assert_eq!(new.state.lack(Kind::Registers).unstored, 1);
+        let holder = new.acquire(Task::Copy);
+        let added = vec![(new.workpaper_files()[0], new.receipt(store, holder.name()))];
+        new.commit(&holder, Work::Copy { added, dropped: Vec::new() }).unwrap();
+    }
+    assert_eq!(new.state.lack(Kind::Registers).unstored, 0);
+    new.state.replace_paper(Paper::Entries(0), None);
+    assert_eq!(new.state.lack(Kind::Registers).unstored, 1);
 }
 
 #[test]

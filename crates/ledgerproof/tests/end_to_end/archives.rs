@@ -7,3 +7,4 @@ pub mod keeping;
 mod reading_back;
 mod restoring;
 pub mod setting_up;
+mod vouching;

@@ -15,7 +15,7 @@ use std::process::Command;
 use std::time::Duration;
 
 /// The arguments that restore to the nodes `r1` and so on, but for what they restore from.
-fn restoring(dir: &Path, source: &str, nodes: usize) -> Vec<String> {
+pub fn restoring(dir: &Path, source: &str, nodes: usize) -> Vec<String> {
     let nodes = (1..=nodes).map(|nth| format!("--node=r{nth}=127.0.0.1:{},workers=1", free_ports(3)));
     ["restore", "--dir", text(dir), "--source", source].map(String::from).into_iter().chain(nodes).collect()
 }

@@ -33,13 +33,14 @@ impl Call for Fetch {
 #[derive(Serialize, Deserialize)]
 pub(super) struct List {
     pub folder: String,
-    /// Whether each is read, and left out unless it is whole.
+    /// Whether each is read. One that is damaged is removed, so that it is reported once.
     pub verifies: bool,
 }
 
 impl Call for List {
     const NAME: &'static str = "query-log/list-copies";
-    type Reply = Result<Vec<String>, String>;
+    /// Each with whether it may be whole.
+    type Reply = Result<Vec<(String, bool)>, String>;
 }
 
 /// Says that a comparison which began so long ago has found every object on some store.
@@ -69,8 +70,9 @@ pub(super) fn serve(own: &Arc<Share>, routes: &mut Routes) {
         let copies = copies.clone();
         async move {
             let listed = copies.run(move |copies| {
-                let is_whole = |name: &String| !verifies || matches!(copies.read(name), Ok(Some(_)));
-                Ok(copies.list(&folder)?.into_iter().filter(is_whole).collect())
+                let judge =
+                    |name: String| (if verifies { copies.verify(&name) } else { Some(true) }).map(|it| (name, it));
+                Ok(copies.list(&folder)?.into_iter().filter_map(judge).collect())
             });
             listed.await.map_err(|error| error.to_string())
         }

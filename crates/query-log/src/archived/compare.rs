@@ -33,6 +33,11 @@ pub(super) enum Scope<'a> {
 
 #[derive(Default)]
 pub(super) struct Findings {
+    /// The stores' copies that were read, and how many of each store's were damaged.
+    pub copies: u64,
+    pub damaged: BTreeMap<NodeName, u64>,
+    /// Objects that have been given a further copy.
+    pub recopied: u64,
     /// Objects that lack a copy which a store should have taken.
     pub short: u64,
     /// Those of them that no store has.
@@ -153,6 +158,7 @@ impl<'a> Comparison<'a> {
             self.note_lacking();
         }
         let mut findings = self.findings.lock();
+        findings.recopied += u64::from(placed.has_gained);
         findings.short += u64::from(placed.is_short);
         if placed.copies == 0 && placed.is_short {
             findings.only_in_archive += u64::from(holders.stores.is_empty());
@@ -203,7 +209,16 @@ impl<'a> Comparison<'a> {
         for (store, reply) in stores.into_iter().zip(replies) {
             match reply.flatten() {
                 Ok(names) => {
-                    names.into_iter().for_each(|it| _ = found.entry(it).or_default().stores.insert(store.clone()))
+                    let findings = &mut *self.findings.lock();
+                    findings.copies += if verifies { names.len() as u64 } else { 0 };
+                    for (name, is_whole) in names {
+                        if is_whole {
+                            found.entry(name).or_default().stores.insert(store.clone());
+                        } else {
+                            tracing::warn!(%store, name, "a store's copy of the query log is damaged");
+                            *findings.damaged.entry(store.clone()).or_default() += 1;
+                        }
+                    }
                 }
                 Err(_) => {
                     self.placer.failed.lock().insert(store.clone());

@@ -3,7 +3,8 @@
 use crate::spool::{file_names, unless_absent};
 use bytes::Bytes;
 use net::durable;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -51,7 +52,7 @@ impl Copies {
 
     /// Returns the room that an earlier copy of that name took.
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<u64> {
-        let (path, _writing) = (self.path(name), self.writing[xxh3_64(name.as_bytes()) as usize % LOCKS].lock());
+        let (path, _writing) = (self.path(name), self.lock(name));
         path.parent().map(durable::create_dir).transpose()?;
         let replaced = room_of(&path)?;
         durable::write(&path, &[bytes, &checksum(name, bytes)].concat()).map(|()| replaced)
@@ -62,6 +63,19 @@ impl Copies {
         let file = Bytes::from(unless_absent(fs::read(self.path(name)))?.unwrap_or_default());
         let whole = file.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(name, bytes));
         Ok(whole.map(|(bytes, _)| file.slice_ref(bytes)))
+    }
+
+    /// Whether a copy can be read whole, or `None` if it has gone meanwhile. One that was read and is not whole is removed.
+    pub fn verify(&self, name: &str) -> Option<bool> {
+        let _writing = self.lock(name);
+        match self.read(name) {
+            Ok(None) => (fs::remove_file(self.path(name)).map_err(|it| it.kind()) != Err(NotFound)).then_some(false),
+            read => Some(read.is_ok()),
+        }
+    }
+
+    fn lock(&self, name: &str) -> MutexGuard<'_, ()> {
+        self.writing[xxh3_64(name.as_bytes()) as usize % LOCKS].lock()
     }
 
     /// Returns the room that it took.

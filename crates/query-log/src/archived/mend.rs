@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{ArchiveReport, Command, NodeName};
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,12 @@ const PAUSE_FACTOR: u32 = 4;
 /// What a check of the archived log has found.
 #[derive(Debug, Default, Serialize)]
 pub struct Audit {
+    /// The stores' copies that were read.
+    pub copies: u64,
+    /// How many of those were damaged, on each store that had any. They have been made again.
+    pub damaged: BTreeMap<NodeName, u64>,
+    /// Objects that were short of copies on the stores, for any cause, and have been given more.
+    pub recopied: u64,
     /// Objects that the archive lacked or had damaged, and has been given again.
     pub mended: u64,
     /// Objects that no store would take, so that the archive has the only copy.
@@ -43,7 +49,8 @@ pub struct Audit {
 
 impl Audit {
     pub fn is_clean(&self) -> bool {
-        self.mended == 0 && self.only_in_archive == 0 && self.unreadable.is_empty() && self.error.is_none()
+        let is_whole = self.damaged.is_empty() && self.mended == 0 && self.unreadable.is_empty();
+        is_whole && self.only_in_archive == 0 && self.error.is_none()
     }
 }
 
@@ -57,17 +64,18 @@ impl QueryLog {
     async fn audit(&self, reads: bool) -> Result<Audit> {
         let (objects, mended) = (&Objects::mending(&self.links), || self.links.upkeep.mended.load(Relaxed));
         let (before, round) = (mended(), self.archive_spools().await?.round);
-        let mut scan = Scan::open_objects(objects, &round, if reads { usize::MAX } else { 0 }).await;
+        let mut scan = if reads { Some(Scan::open_objects(objects, &round).await) } else { None };
         // What the comparison puts back besides is in no round.
         let mut mended = mended() - before;
         let owed = self.links.ledger.view().record.query_log_owed;
         let findings = self.compare_all(&round, reads).await?;
-        if scan.is_complete() {
-            mended += self.adopt_strays(&findings.rounds, &mut scan).await?;
+        if let Some(scan) = scan.as_mut().filter(|scan| scan.is_complete()) {
+            mended += self.adopt_strays(&findings.rounds, scan).await?;
         }
         self.report_put_back(owed, &findings).await;
-        let Findings { only_in_archive, past_share, .. } = findings;
-        Ok(Audit { mended, only_in_archive, past_share, unreadable: scan.losses, error: None })
+        let Findings { copies, damaged, recopied, only_in_archive, past_share, .. } = findings;
+        let unreadable = scan.map(|scan| scan.losses).unwrap_or_default();
+        Ok(Audit { copies, damaged, recopied, mended, only_in_archive, past_share, unreadable, error: None })
     }
 
     /// `round` is the newest. Unless it `reads`, it only compares names.
@@ -100,7 +108,7 @@ impl QueryLog {
             {
                 tracing::warn!(name = id.name(), "found rounds of the query log that nothing led to");
                 objects.replicate(head.objects()).await?;
-                let mut branch = Scan::open_objects(objects, &stray, usize::MAX).await;
+                let mut branch = Scan::open_objects(objects, &stray).await;
                 scan.reached.append(&mut branch.reached);
                 scan.losses.append(&mut branch.losses);
                 adopted += 1;
@@ -158,8 +166,8 @@ impl QueryLog {
     }
 
     async fn has_lost_slots(&self) -> Result<bool> {
-        let listing = self.on_disk(|spool| spool.list(|_| false)).await.map_err(anyhow::Error::msg)?;
-        Ok(listing.last_round.map(|round| round.slot) > Some(Head::last_slot(&self.links.archive).await?))
+        let remembered = self.on_disk(|spool| spool.last_round()).await.map_err(anyhow::Error::msg)?;
+        Ok(remembered.map(|round| round.slot) > Some(Head::last_slot(&self.links.archive).await?))
     }
 }
 

@@ -10,9 +10,11 @@ mod mend;
 mod placement;
 mod refill;
 mod share;
+mod witness;
 
 pub(crate) use compare::newest_on_stores;
 pub use mend::Audit;
+pub use witness::{archived_until, is_whole_in};
 
 use crate::links::Links;
 use crate::room::Gauge;
@@ -145,6 +147,7 @@ impl Objects {
         };
         // An archive seldom loses just one.
         links.upkeep.is_in_doubt.store(true, Relaxed);
+        witness::report_damage(links).await;
         match self.archive.put(name, bytes.clone()).await {
             Ok(()) => {
                 tracing::warn!(name, "put an object of the query log back in the archive");

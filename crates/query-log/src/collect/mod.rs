@@ -5,6 +5,7 @@ mod schedule;
 mod survey;
 mod turn;
 
+pub use schedule::WAITS_FOR_ARCHIVE;
 pub(crate) use turn::{Place, Turns};
 
 use crate::account::{Account, Finding};

@@ -20,6 +20,9 @@ const TURNS: usize = 8;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A node's problem while its spool has entries that a round has failed to archive.
+pub const WAITS_FOR_ARCHIVE: &str = "its query log waits for the archive";
+
 impl QueryLog {
     /// It never returns.
     pub(crate) async fn collect_when_due(&self) {
@@ -47,8 +50,7 @@ impl QueryLog {
                 Ok(()) => due = None,
                 Err(error) => {
                     tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
-                    let problem = "its query log waits for the archive".to_owned();
-                    self.links.ledger.vitals().set_problem("query log's archive", Some(problem));
+                    self.links.ledger.vitals().set_problem("query log's archive", Some(WAITS_FOR_ARCHIVE.into()));
                 }
             }
             earliest = Instant::now() + TURN + stagger;

@@ -163,6 +163,47 @@ async fn a_check_fails_once_for_any_round_that_it_has_put_back() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_check_fails_once_for_damaged_copies_on_the_stores_and_names_those() -> Result<()> {
+    let cluster = Cluster::of_three_stores().await?;
+    for question in ["first".into(), noise(128 << 10)] {
+        cluster.ask_and_archive(&question).await?;
+    }
+    let copies = cluster.second_copies();
+    copies.iter().try_for_each(|copy| fs::write(copy, "rotten"))?;
+    let audit = cluster.reader().check().await;
+    assert!(!audit.is_clean() && audit.damaged.values().sum::<u64>() == copies.len() as u64, "{audit:?}");
+    let audit = cluster.reader().check().await;
+    assert!(audit.is_clean() && audit.copies >= copies.len() as u64, "{audit:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_mends_an_object_however_many_came_after_it() -> Result<()> {
+    let (cluster, _) = with_three_rounds().await?;
+    let old = cluster.round(cluster.rounds().await).await?;
+    for second in 0..2100 {
+        cluster.plant(&[crate::rig::entry(4_000_000_000 + second, "later".into())]).await?;
+    }
+    cluster.archive.damage(&old);
+    assert!(!query_log::is_whole_in(&cluster.archive.archive()).await?);
+    cluster.reader().back_up("admin").await?;
+    assert!(query_log::is_whole_in(&cluster.archive.archive()).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_puts_one_object_back_has_the_ledger_doubt_the_rest() -> Result<()> {
+    let (cluster, _) = with_three_rounds().await?;
+    cluster.archive.remove(&cluster.round(cluster.rounds().await).await?);
+    assert!(!cluster.reader().has_archived_last_round().await?);
+    cluster.summary().await?;
+    assert!(cluster.ledger.view().record.query_log_owed.is_some());
+    cluster.reader().check().await;
+    assert!(cluster.ledger.view().record.query_log_owed.is_none());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_slot_may_be_damaged() -> Result<()> {
     let cluster = Cluster::of(3).await?;
     for _ in 0..20 {

@@ -66,8 +66,9 @@ async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Sel
 ))]
 async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params<NoParams>) -> Result<Response> {
     drop(view);
-    let reading = async { archive_flaws(&node, &store::check_archive(&*node.ledger, &node.peers).await).await };
-    let (losses, flaws) = tokio::join!(node.query_log.back_up(&user.name), reading);
+    let (losses, files) =
+        tokio::join!(node.query_log.back_up(&user.name), store::check_archive(&*node.ledger, &node.peers));
+    let flaws = archive_flaws(&node, &files).await;
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);

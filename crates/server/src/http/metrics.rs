@@ -5,6 +5,7 @@ use super::error::{ApiError, Result};
 use super::request::Caller;
 use super::status::{self, observer};
 use crate::node::{Node, VERSION};
+use crate::restorable::Keeping;
 use api::status::Status;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
@@ -68,7 +69,11 @@ pub async fn observe(
 ))]
 async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>, request: Parts) -> Result<Response> {
     let status = match observer(&node, &request).await {
-        Ok(caller) => Some(status::read(&node, caller).await),
+        Ok(caller) => {
+            // Alerts need only bad news, and a bucket would charge for a look at every scrape.
+            let keeping = Keeping::known(&node, &caller.view);
+            Some(status::read(&node, caller, &keeping).await)
+        }
         Err(error) if error.is_busy() => return Err(error),
         Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &request.headers).is_ok() => {
             None
@@ -137,6 +142,8 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("archive_wait", "1 if changes and W wait for the archive", Some(status.archive.wait.is_some().into())),
         ("archive_waiting_bytes", "The size of the files that the archive lacks", Some(status.archive.waiting_bytes)),
         ("archive_missing_blocks", "Blocks through W that the archive lacks", Some(status.archive.missing_blocks)),
+        ("archive_flaws", "Known reasons why a restore would lack something", Some(count(status.archive.flaws.len()))),
+        ("unstored_kinds", "Kinds of data that the stores have too few copies of", Some(count(status.unstored.len()))),
         ("uncached_files", "Files that are read from the archive", Some(count(status.archive.uncached_files))),
         ("lacking_bytes", "Room that the stores lack to lose a zone", Some(status.archive.lacking_bytes)),
         ("lacking_index_bytes", "The same for the indexes alone", Some(status.archive.lacking_index_bytes)),

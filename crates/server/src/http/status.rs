@@ -5,12 +5,13 @@ use super::error::{ApiError, Result};
 use super::request::{self, Caller, NoParams, Params};
 use super::stall::{archive_wait, stalled, watchers};
 use crate::node::Node;
+use crate::restorable::Keeping;
 use api::status::{ArchiveStatus, LeaseStatus, NextDecoder, NodeStatus, Status, Watermark};
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, request::Parts};
 use corvid::{Height, Span};
-use ledger::{Ledger, Loss, SourceState, Task};
+use ledger::{Ledger, Loss, SourceState, Task, keeping::Kind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -102,23 +103,21 @@ async fn confirm(node: &Node, headers: &HeaderMap) -> Result<Caller> {
     }))
 }
 
-pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
+pub async fn read(node: &Node, Caller { view, .. }: Caller, keeping: &Keeping) -> Status {
     let stalled = stalled(node, &view);
     let backlog = || accounts::backlog(&view) + accounts::emitters::tables_owed(&view) + locator::backlog(&view);
     let owed = || (backlog(), accounts::unindexed_events(&view));
     let (runs_owed, unindexed_events) = tokio::task::block_in_place(owed);
     let index_backlog = node.holdings.backlog().await + runs_owed;
-    let Survey { nodes, inventory, missing_blocks, losses, shortfall } =
-        tokio::task::block_in_place(|| survey(node, &view));
+    let Survey { nodes, inventory, losses, shortfall } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
     let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
     let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
     let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
-    let query_log_under_replicated = problems.iter().any(|problem| query_log::is_lack_of_copies(problem));
     problems.extend(setup::zones::warnings(view.nodes.iter().map(|node| &node.info)));
     let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
-    let leader = node.ledger.leader().map(|name| name.to_string());
+    let (leader, flaws) = (node.ledger.leader().map(|name| name.to_string()), keeping.flaws());
     Status {
         chain_id: chain_id(&view),
         chain_name: view.chain_kind.name(chain_id(&view)).map(String::from),
@@ -133,8 +132,10 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
             waiting_changes: view.record.waiting_changes(),
             waiting_files: inventory.unarchived.len(),
             waiting_bytes: inventory.unarchived_bytes,
-            missing_blocks,
-            lacks_query_log: view.record.query_log_owed.is_some(),
+            is_whole: flaws.is_empty(),
+            flaws,
+            missing_blocks: keeping.of(Kind::Blocks).unarchived,
+            lacks_query_log: keeping.of(Kind::QueryLog).unarchived > 0,
             uncached_files: inventory.uncached.len(),
             lacking_bytes: shortfall.for_all,
             lacking_index_bytes: shortfall.for_indexes,
@@ -145,7 +146,8 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
         lag_blocks: lag(&view),
         provisional_tip: log.linked_end().checked_sub(1),
         under_replicated: inventory.under_replicated,
-        query_log_under_replicated,
+        query_log_under_replicated: keeping.of(Kind::QueryLog).unstored > 0,
+        unstored: keeping.unstored(),
         gaps: reported_gaps.sum::<u64>() + (losses.len() + view.unreported_gaps().len()) as u64,
         lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
         first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
@@ -172,7 +174,6 @@ struct Survey {
     /// Each with what it holds.
     nodes: Vec<NodeStatus>,
     inventory: ledger::Inventory,
-    missing_blocks: u64,
     /// The lost segments, in order.
     losses: Vec<(Span, Loss)>,
     shortfall: store::Shortfall,
@@ -204,7 +205,7 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
     let (nodes, losses) =
         (view.nodes.iter().map(describe).collect(), view.losses_in(Span::new(0, Height::MAX)).collect());
     let shortfall = if this.archive.is_bucket() { store::Shortfall::in_view(view) } else { Default::default() };
-    Survey { nodes, inventory, missing_blocks: view.unarchived_blocks(), losses, shortfall }
+    Survey { nodes, inventory, losses, shortfall }
 }
 
 fn lag(view: &ledger::State) -> Option<u64> {
@@ -237,7 +238,9 @@ async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark
 /// Progress, nodes and leases, and why W is stalled if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
 async fn status(State(node): App, request: Parts, _: Params<NoParams>) -> Result<Json<Status>> {
-    Ok(Json(read(&node, observer(&node, &request).await?).await))
+    let caller = observer(&node, &request).await?;
+    let keeping = Keeping::witnessed(&node, &caller.view).await;
+    Ok(Json(read(&node, caller, &keeping).await))
 }
 
 #[derive(Deserialize, IntoParams)]

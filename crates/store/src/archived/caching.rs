@@ -184,7 +184,7 @@ impl Planner {
         if !self.archived.is_bucket() {
             let wanted =
                 self.wanted(&kinds, self.ranked(&kinds, absent), |_| level(FILLED_BESIDE_FOLDER).saturating_sub(held));
-            return Plan::Fetch(round(wanted.into_iter().map(|(_, file)| file), ROUND_BYTES));
+            return Plan::Fetch(round(originals_first(&wanted).iter().map(|it| it.1), ROUND_BYTES));
         }
         if held > level(FULL) {
             let own = self.ranked(&kinds, self.evictable());
@@ -202,11 +202,11 @@ impl Planner {
         let wanted = self.wanted(&kinds, lacking, |class| level(FILLED).saturating_sub(held - below(class)));
         let mut missed = std::mem::take(&mut *self.archived.missed.lock());
         missed.retain(|id| uncached.contains(id));
-        let (bytes, is_urgent) = (level(FULL) - held + 1, |it: &&(Worth, &File)| it.0.class == Class::Index);
+        let (bytes, is_urgent) = (level(FULL) - held + 1, |it: &&(Worth, &File)| it.0.class >= Class::Index);
         match (own.first(), wanted.first()) {
             (Some(&(least, _)), None) => Plan::Refill(self.promoted(&kinds, &missed, least, level(FULL - FILLED))),
             (_, Some(best)) if is_urgent(&best) => {
-                Plan::Fetch(round(wanted.iter().take_while(is_urgent).map(|it| it.1), bytes))
+                Plan::Fetch(round(originals_first(&wanted).iter().take_while(is_urgent).map(|it| it.1), bytes))
             }
             _ => Plan::Refill(round(wanted.iter().map(|it| it.1), bytes.min(REFILL_BYTES * runtime::cores() as u64))),
         }
@@ -295,6 +295,14 @@ impl Planner {
         let mut files = Vec::from_iter(files.map(|file| (kinds.worth(&self.node, file, self.reads(file.id)), file)));
         files.sort_by_key(|(worth, _)| *worth);
         files
+    }
+}
+
+/// Only the originals among the `wanted` files, if there are any. A round counts only once it has ended.
+fn originals_first<'a, 'b>(wanted: &'a [(Worth, &'b File)]) -> &'a [(Worth, &'b File)] {
+    match wanted.partition_point(|(worth, _)| worth.class == Class::Original) {
+        0 => wanted,
+        count => &wanted[..count],
     }
 }
 

@@ -197,6 +197,14 @@ pub async fn reserve_packs(archive: &archive::Archive, rehearsal: &str, state: &
     archive.reserve_packs(rehearsal, packs.collect()).await
 }
 
+/// Whether `archive` has the pack in which `state` lists `file`. One that was only lent to it passes.
+pub async fn has_pack_of(archive: &archive::Archive, state: &State, file: &ledger::File) -> archive::Result<bool> {
+    match file.archive_copy().and_then(|copy| own_path(state, copy.pack)) {
+        Some(path) => archive.has_pack(&path).await,
+        None => Ok(true),
+    }
+}
+
 fn own_path(state: &State, pack: CopyName) -> Option<String> {
     state.pack_folder(pack).filter(|folder| !folder.is_lent).map(|folder| path(folder, pack))
 }

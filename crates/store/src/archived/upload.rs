@@ -129,7 +129,10 @@ fn due(view: &State) -> Vec<(bool, &File)> {
     let urgent = Vec::from_iter(awaited.filter(|id| inventory.unarchived.contains(id)));
     let (is_urgent, tip) = (BTreeSet::from_iter(&urgent), view.leases.tip().map(|lease| lease.epoch));
     let is_due = |id: &&FileId| Some(id.epoch) != tip && !is_urgent.contains(id) && !inventory.lost.contains_key(*id);
-    let others = inventory.unarchived.iter().filter(is_due).take(FILES_AHEAD).map(|id| (false, id));
+    // What cannot be made again goes before the indexes.
+    let originals = &inventory.unarchived_originals;
+    let others = originals.iter().chain(inventory.unarchived.iter().filter(|id| !originals.contains(*id)));
+    let others = others.filter(is_due).take(FILES_AHEAD).map(|id| (false, id));
     let all = urgent.iter().map(|id| (true, id)).chain(others);
     all.filter_map(|(is_urgent, id)| Some((is_urgent, view.files.get(*id)?))).collect()
 }

@@ -31,6 +31,8 @@ pub(super) enum Class {
     RecentEvents,
     IndexInSecondZone,
     Index,
+    /// Nothing can make it again, and no other store that is up has it.
+    Original,
 }
 
 impl Class {
@@ -92,6 +94,7 @@ impl<'a> Kinds<'a> {
             !are_spread(others.clone()) && are_spread(others.chain(nodes.get(store).map(|it| &it.info)))
         };
         let class = match (block.map(|block| block >= frontier - frontier / RECENT), is_only) {
+            (_, true) if file.is_original => Class::Original,
             (None, true) => Class::Index,
             (None, false) if adds_zone() => Class::IndexInSecondZone,
             (None, false) => Class::SpareIndex,
@@ -129,6 +132,9 @@ mod tests {
         assert_eq!([class(&["a1"]), class(&["c1"])], [Class::Index; 2]);
         assert_eq!([class(&["b1"]), class(&["a1", "b1"])], [Class::IndexInSecondZone; 2]);
         assert_eq!([class(&["a1", "a2"]), class(&["a1", "a2", "b1"]), class(&["b1", "c1"])], [Class::SpareIndex; 3]);
+        let original =
+            File { id, hash: Default::default(), bytes: 9, copies: vec![], archived: None, is_original: true };
+        assert!(Kinds::of(&view).worth(&"a1".into(), &original, 0).class > Class::Index);
         assert!(Class::SpareIndex < Class::Events && Class::RecentEvents < Class::IndexInSecondZone);
     }
 }

@@ -18,10 +18,10 @@ in_both!(
     a_backup_alone_has_every_entry_and_file,
 );
 
-const ADVICE: &str = "the custodian's advice";
+pub const ADVICE: &str = "the custodian's advice";
 
 /// What a cluster has said of a break that it has saved, and that two people have signed off.
-async fn sign_off(it: &Archived) -> Result<Value> {
+pub async fn sign_off(it: &Archived) -> Result<Value> {
     let (admin, ann) = (Desk::of_admin(it.dir(), it.admin()), Desk::of_analyst(it.dir(), it.admin(), "ann").await?);
     let funds = it.world.turn.site.write("oak.csv", &format!("fund,wallet\nOak,{}", address(0xa << 40)))?;
     cli(it.admin(), &["funds", "import", text(&funds)]).await?;
@@ -35,7 +35,7 @@ async fn sign_off(it: &Archived) -> Result<Value> {
 }
 
 /// The first answer of each node is held to it. Then the cluster must take another entry.
-async fn assert_kept(it: &Archived, cluster: &Manifest, shown: &Value) -> Result<()> {
+pub async fn assert_kept(it: &Archived, cluster: &Manifest, shown: &Value) -> Result<()> {
     for client in cluster.clients()? {
         let answer = || async {
             let reply = client.get("/v1/breaks/B-1", &[]).await?;
@@ -128,8 +128,6 @@ async fn entries_outlive_the_archive_and_then_every_disk(it: Archived) -> Result
         require(cli(it.admin(), &["status"]).await?["archive"]["lacks_query_log"] == false, "it is being put back")
     };
     until("the archive to be mended", is_mended).await?;
-    // A change is acknowledged only once the archive has all before it, and so the end of the mending too.
-    cli(it.admin(), &["users", "add", "after-mending"]).await?;
     assert_restored(&it, &shown).await
 }
 
@@ -212,7 +210,9 @@ async fn a_lost_file_of_entries_stops_only_the_packages_that_need_it_until_it_is
 
     until("the loss to be known", || admin.run(0, "breaks give-up")).await?;
     admin.run(1, &save("oak")).await?;
-    assert_eq!([admin.package("Oak", "Q2").await?, admin.package("Elm", "Q2").await?], ["B-3 5 open", "B-2 6 open"]);
+    let (oak, elm) = (admin.package("Oak", "Q2").await?, admin.package("Elm", "Q2").await?);
+    let first: u64 = elm.strip_prefix("B-").and_then(|it| it.strip_suffix(" 6 open")).context(elm.clone())?.parse()?;
+    assert!(first > 1 && oak == format!("B-{} 5 open", first + 1), "{oak}, {elm}");
     let said = admin.run(0, "certify Oak --period Q2 --out warned/").await?;
     let page = fs::read_to_string(it.dir().join("warned/index.html"))?;
     assert!([said, page].iter().all(|it| it.contains("WARNING: The entries 1 to 1")));

@@ -246,7 +246,7 @@ async fn a_running_cluster_mends_an_archive_that_went_back(it: Archived) -> Resu
     it.world.cluster.kill()?;
     let restored = match it.restore("restored", &[text(&backup)]) {
         // W does not wait for the query log. This refusal comes only once the record and every block have been found.
-        Err(error) if error.root_cause().to_string().contains("may lack parts of the query log") => {
+        Err(error) if error.root_cause().to_string().contains("archive lacks parts of the query log") => {
             it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?
         }
         other => other?,

@@ -27,7 +27,7 @@ in_both!(
     a_restore_refuses_to_shut_out_the_only_disks_that_have_certified_blocks,
 );
 
-fn assert_not_restored(restored: Result<Manifest>, expected: &str) {
+pub fn assert_not_restored(restored: Result<Manifest>, expected: &str) {
     let error = restored.expect_err("it should be refused");
     assert!(error.root_cause().to_string().contains(expected), "{error:#}");
 }

@@ -60,8 +60,9 @@ impl Scheduled {
         });
         let of_restore = stale.map(|(time, funds)| {
             format!(
-                "At {time:.0} the registers were put back to an earlier state, and any later entries were lost. A last run of {} \
-                 is from before that. So this period's breaks may be missing, or stand as they did earlier.",
+                "At {time:.0} the registers were restored from a copy. If that was not the newest, any later entries were \
+                 lost. A last run or an explanation of {} is from before then. So this period's breaks may be missing, or \
+                 stand as they did earlier.",
                 named(&Vec::from_iter(funds))
             )
         });
