@@ -8,6 +8,8 @@
 
 **Fix.** A route that is not on the list now gets the turns of reads or of changes, by its method. Admins have their own, so no load of analysts refuses them. `/v1/wait` gives its turn back before it waits.
 
+A first attempt let lists have up to sixteen turns on a small node. The flood was then refused, but others' holdings still took 2.8 s at the median. So analysts' lists get a turn for every two cores, and the list of funds is made at a low priority.
+
 **Cost.** Lists, the status and changes can now be refused as busy.
 
 **Test.** `a_flood_of_lists_is_refused_and_leaves_the_others_their_answers`.

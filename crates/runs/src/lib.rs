@@ -21,6 +21,7 @@ use corvid::{Height, Span};
 use ledger::runs::{Merge, Run, RunChange, RunTask, Runs, Shape, Summed};
 use ledger::{Command, FileId, Grant, Ledger, NodeName, Segment, State, Task, Work};
 use std::fmt::Debug;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 use store::{NewFiles, Priority, Store};
@@ -198,9 +199,7 @@ impl<I: Index> Upkeep<I> {
             self.threads.spawn(move || drop(sender.send(work())));
             return result.recv().expect("the job has run");
         }
-        let (sender, result) = tokio::sync::oneshot::channel();
-        self.threads.spawn(move || drop(sender.send(work())));
-        result.await.expect("the job has run")
+        compute_on(&self.threads, work).await
     }
 
     fn here(&self) -> &NodeName {
@@ -243,5 +242,25 @@ impl<I: Index> Upkeep<I> {
         let seen = self.ledger.view().revision;
         sleep(LEAST_REST.max(looked_for * REST_FACTOR).min(LONGEST_REST)).await;
         timeout(LONGEST_REST, self.ledger.view_after(seen)).await.ok();
+    }
+}
+
+/// A panic goes to the caller, whose task is restarted. Left to rayon, it would end the process.
+async fn compute_on<T: Send + 'static>(threads: &rayon::ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    threads.spawn(move || drop(sender.send(catch_unwind(AssertUnwindSafe(work)))));
+    result.await.expect("the job has run").unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[tokio::test]
+    async fn a_panic_in_a_job_reaches_its_task_and_spares_the_process() {
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        assert!(AssertUnwindSafe(compute_on::<()>(&threads, || panic!("a bad shard"))).catch_unwind().await.is_err());
+        assert_eq!(compute_on(&threads, || 7).await, 7);
     }
 }

@@ -35,8 +35,9 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const READING_TURNS: (usize, usize) = (1, 4);
 const READING_CROWD: usize = 64;
 const READING_PATIENCE: Duration = Duration::from_secs(60);
-/// A list or a status takes a core all the while too, but not for long.
-const LISTING_TURNS: (usize, usize) = (1, 4);
+/// A list or a status computes all the while, so more turns would only take the cores from questions. Analysts have one for so
+/// many cores, and at least two.
+const CORES_PER_LISTING: usize = 2;
 /// A change mostly waits for the ledger.
 const CHANGING_TURNS: (usize, usize) = (16, 64);
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
@@ -78,7 +79,7 @@ enum Kind<'a> {
 impl Admission {
     /// One user may have requests open on two thirds of the `connections`.
     pub fn new(cores: usize, connections: usize) -> Self {
-        let cores = cores.max(LEAST_CORES);
+        let (listings, cores) = ((cores / CORES_PER_LISTING).max(2), cores.max(LEAST_CORES));
         let limits = |(least, most), crowd, patience| Limits {
             least: least * cores,
             most: most * cores,
@@ -90,7 +91,8 @@ impl Admission {
         let turns = |what| Turns::new(what, limits(TURNS, CROWD, PATIENCE));
         let brief = |what| Turns::new(what, Limits { is_brief: true, ..limits(TURNS, CROWD, PATIENCE) });
         let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
-        let listing = |turns| Turns::new("requests for lists and the status", limits(turns, READING_CROWD, PATIENCE));
+        let (listing, roomy) =
+            (|it| Turns::new("requests for lists and the status", it), limits(TURNS, READING_CROWD, PATIENCE));
         let changing = || Turns::new("changes", limits(CHANGING_TURNS, READING_CROWD, READING_PATIENCE));
         Self {
             funds: brief("questions about funds"),
@@ -101,12 +103,12 @@ impl Admission {
             state: turns("questions about the chain's state"),
             breaks: turns("questions about breaks"),
             analysts: Others {
-                reads: listing(LISTING_TURNS),
+                reads: listing(Limits { least: listings, most: listings, ..roomy }),
                 changes: changing(),
                 bodies: reading("files and long statements"),
             },
             // A backup takes minutes.
-            admins: Others { reads: listing(TURNS), changes: changing(), bodies: reading("imports") },
+            admins: Others { reads: listing(roomy), changes: changing(), bodies: reading("imports") },
             requests: Budget::new("open requests", connections * 2 / 3),
         }
     }

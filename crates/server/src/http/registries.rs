@@ -53,13 +53,14 @@ struct FundEntry {
 /// The funds that the user may see.
 #[utoipa::path(get, path = "/v1/funds", responses((status = OK, body = FundList), ApiError))]
 async fn list_funds(Caller { user, view }: Caller, _: Params<NoParams>) -> Json<FundList> {
-    let visible = view.funds.iter(view.funds.version).filter(|(fund, _)| user.may_see(fund));
     let entry = |(fund, rows): (&str, Arc<[ledger::Ownership]>)| {
         let addresses = Some(rows.chunk_by(|a, b| a.wallet == b.wallet).count()).filter(|&it| it < rows.len());
         FundEntry { fund: fund.to_owned(), wallets: rows.len(), addresses }
     };
-    let funds = block_in_place(|| visible.map(entry).collect());
-    Json(FundList { funds_version: view.funds.version.0, funds })
+    let (registry, version) = (view.funds.clone(), view.funds.version);
+    let list = move || registry.iter(version).filter(|(fund, _)| user.may_see(fund)).map(entry).collect();
+    // It passes over every wallet of every fund, so it gives way to questions.
+    Json(FundList { funds_version: version.0, funds: store::in_background(store::blocking(list)).await })
 }
 
 #[derive(Serialize, ToSchema)]
