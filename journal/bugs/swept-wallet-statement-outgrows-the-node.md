@@ -9,6 +9,8 @@
 **Fix.** A question now says which later blocks it need not tell apart. The sum multiplies the balance by the number of starts, and of ends, in each such stretch. The same shortcut serves the blocks inside its span, which cost no memory before but as much time.
 Movements do need each block, so the postings of any direct sum are now charged to its user as they are written. A sum that outgrows that gets `limit`, and one that nobody waits for stops.
 
+Other questions about the same fund then showed that guard at work: the first page of its movements, and of its unexplained events, got `limit`. They had been given all those postings, and used none. They now get none, or their sums.
+
 **Cost.** If one wallet has over eight spells in the period, a large fund's shared sum serves only that period. A fund without stored sums whose postings exceed one user's memory is refused, where it might have fitted a large machine.
 
-**Test.** `what_a_swept_wallet_carries_in_a_period_takes_two_postings_for_each_asset` and `postings_that_outgrow_their_users_memory_are_refused_and_leave_no_charge`.
+**Test.** `what_a_swept_wallet_carries_in_a_period_takes_two_postings_for_each_asset`, `a_question_about_a_swept_wallets_events_gets_no_posting_for_each_spell` and `postings_that_outgrow_their_users_memory_are_refused_and_leave_no_charge`.

@@ -81,9 +81,9 @@ impl Order {
         Extent { family, span, detail: self.detail, tokens: self.shard }
     }
 
-    /// The focus for any part of its span. If nothing takes effect after the whole, no part need tell the later blocks apart.
+    /// The focus for any part of its span. No part need tell later blocks apart if nothing that is wanted takes effect after the whole.
     fn focus_of_parts(&self) -> Focus {
-        let is_whole = self.detail != Detail::Legs && self.focus.until < self.span.end;
+        let is_whole = self.detail != Detail::Legs && (self.focus.until < self.span.end || !self.focus.kinds.carried);
         Focus { period_start: self.focus.period_start.or(is_whole.then_some(self.span.end)), ..self.focus.clone() }
     }
 

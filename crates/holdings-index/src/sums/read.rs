@@ -185,8 +185,8 @@ impl Sums {
             (apart.iter().map(alone).collect_vec(), between(extent.span, stored.lacking.iter().copied()));
         // Each by itself, since one that is owned throughout can be read from its saved sums.
         let reads = wallets.chunks(1).cartesian_product(spans);
-        // Whatever the stored sums take back must be there.
-        let focus = &Focus { kinds: Kinds::ALL, ..focus.clone() };
+        // Whatever the stored sums take back must be there. That is never what a wallet brings or takes.
+        let focus = &Focus { kinds: Kinds { carried: focus.kinds.carried, ..Kinds::ALL }, ..focus.clone() };
         let read = async |definitions, span| {
             let (accounts, extent) = (&*self.accounts, Extent { span, ..extent });
             Direct { accounts, view, definitions, extent, focus, room: Room::default() }.excerpts().await

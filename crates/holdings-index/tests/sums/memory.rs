@@ -4,13 +4,14 @@ use super::*;
 use admission::{Budget, JobMemory};
 use futures::FutureExt;
 use holdings_index::HoldingsError;
+use holdings_index::order::Kinds;
 use std::time::Duration;
 
 const SPELLS: u64 = 400;
 
-/// The fund "swept" owns the busiest wallet in many spells, which begin after block 5,000. It has no stored sums.
-async fn swept() -> (Trial, Gatherer) {
-    let trial = Trial::new(21, Config { builds: false, ..small() }, 150).await;
+/// The fund "swept" owns the busiest wallet in many spells, which begin at block 5,000.
+async fn swept(builds: bool) -> (Trial, Gatherer) {
+    let trial = Trial::new(21, Config { builds, ..small() }, 150).await;
     let spell =
         |nth| Ownership { wallet: trial.wallets[0], from_block: 5000 + 10 * nth, to_block: Some(5004 + 10 * nth) };
     trial.import([("swept".into(), (0..SPELLS).map(spell).collect())]);
@@ -39,7 +40,7 @@ fn order(trial: &Trial, fund: &str, end: Height, focus: Focus) -> Order {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_swept_wallet_carries_in_a_period_takes_two_postings_for_each_asset() {
-    let (trial, shared) = swept().await;
+    let (trial, shared) = swept(false).await;
     for (gatherer, start, until) in
         itertools::iproduct!([&shared, &gatherer(&trial, usize::MAX)], [4000, 5000, 5502], [7000, 7004, 9500])
     {
@@ -73,8 +74,30 @@ async fn what_a_swept_wallet_carries_in_a_period_takes_two_postings_for_each_ass
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_question_about_a_swept_wallets_events_gets_no_posting_for_each_spell() {
+    for has_stored_sums in [false, true] {
+        let (trial, gatherer) = swept(has_stored_sums).await;
+        if has_stored_sums {
+            trial.until_idle().await;
+        }
+        for (detail, kinds) in
+            [(Detail::Legs, Kinds::TRANSFERS), (Detail::Sums, Kinds::TRANSFERS), (Detail::Net, Kinds::COUNTS)]
+        {
+            let order = Order { detail, ..order(&trial, "swept", 4000, Focus { kinds, ..Focus::until(9500) }) };
+            let mut blocks = Vec::new();
+            for excerpt in gatherer.of_family(&order, Family::Balances).await.unwrap().concat() {
+                excerpt
+                    .each_posting(|_, _, it| blocks.extend((it.kind == Kind::Joined).then_some(it.effective)))
+                    .unwrap();
+            }
+            assert!(blocks.iter().all_equal(), "{detail:?} with stored sums: {has_stored_sums}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn postings_that_outgrow_their_users_memory_are_refused_and_leave_no_charge() {
-    let (trial, shared) = swept().await;
+    let (trial, shared) = swept(false).await;
     let order = order(&trial, "swept", 5000, Focus::until(9500));
     for gatherer in [shared, gatherer(&trial, usize::MAX)] {
         let [ann, bob] = [64 << 10, 1 << 30].map(|bytes| Budget::new("memory", bytes).account("user"));
