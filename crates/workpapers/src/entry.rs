@@ -4,8 +4,8 @@ use crate::{Fate, Result, require};
 use api::MAX_ATTACHED_BYTES;
 use corvid::{Address, Asset, B256, Height, Millis, TokenId};
 use jiff::Timestamp;
-use ledger::PeriodName;
 use ledger::workpapers::Topics;
+use ledger::{Access, Holder, PeriodName, User};
 use reconciliation::{Amount, Money, Policy, transactions::Netting};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,9 @@ pub(crate) struct Entry {
     /// A digest of what was asked.
     pub request: B256,
     pub by: String,
+    /// Who `by` is, in a sign-off. 0.7.0 kept only the name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<Box<Holder>>,
     pub time: Timestamp,
     pub act: Act,
 }
@@ -71,6 +74,11 @@ pub struct Target {
 }
 
 impl Act {
+    /// [`Entry::holder`], if `author` does this.
+    pub(crate) fn holder(&self, author: &User, access: &Access) -> Option<Box<Holder>> {
+        matches!(self, Self::Explain(..) | Self::Approve(_)).then(|| access.holder_of(author).into())
+    }
+
     pub(crate) fn register(&self) -> Option<PeriodName> {
         match self {
             Self::Run { terms, .. } => Some(terms.register),

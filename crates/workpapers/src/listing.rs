@@ -44,6 +44,9 @@ pub struct Row {
     pub explained_at: Option<Timestamp>,
     pub approved_by: Option<String>,
     pub approved_at: Option<Timestamp>,
+    /// Whether the one who explained it made the token of the one who approved it, or the other way round.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub one_made_the_others_token: bool,
 }
 
 impl Row {
@@ -186,6 +189,9 @@ impl<'a> Reader<'a> {
             explained_at: explained.map(|it| it.origin.time),
             approved_by: approved.map(|it| it.by.clone()),
             approved_at: approved.map(|it| it.time),
+            one_made_the_others_token: explained
+                .zip(approved)
+                .is_some_and(|(it, approved)| it.origin.shares_token_with(approved)),
         }
     }
 

@@ -164,7 +164,9 @@ impl Workpapers {
         let resolved = &Vec::from_iter(view.resolved_disputes.values().copied());
         let disputes = Disputes { from: view.log.conflict.map(|_| view.log.undisputed_end()), resolved };
         let registers = &loaded.registers;
-        block_in_place(|| read(Reader { registers, through, user, periods, last_break, went_back, disputes }))
+        block_in_place(|| {
+            read(Reader { registers, through, user, access: &view.access, periods, last_break, went_back, disputes })
+        })
     }
 
     pub async fn file(&self, view: &State, paper: Paper) -> Result<Bytes> {
@@ -307,7 +309,7 @@ impl Workpapers {
                 Act::Explain(..) | Act::Approve(_) => {}
             }
             check_attached(&loaded, &view, attachments.values().map(|it| it.len() as u64).sum())?;
-            let line = line(&loaded, request, act)?;
+            let line = line(&loaded, &view, request, act)?;
             let append = Append {
                 after,
                 digest: chained(after.digest, &line),
@@ -363,10 +365,11 @@ fn check_attached(loaded: &Loaded, view: &State, bytes: u64) -> Result<()> {
 }
 
 /// The entry as text, if there is room for it.
-fn line(loaded: &Loaded, request: &Request, act: Act) -> Result<Vec<u8>> {
+fn line(loaded: &Loaded, view: &State, request: &Request, act: Act) -> Result<Vec<u8>> {
     let most = if matches!(act, Act::Run { .. }) { MAX_TEXT_BYTES_FOR_RUN } else { MAX_TEXT_BYTES };
     let time = Timestamp::from_second(Timestamp::now().as_second()).expect("it is the present");
-    let entry = Entry { change: request.change(), request: request.digest, by: request.author.name.clone(), time, act };
+    let (by, holder) = (request.author.name.clone(), act.holder(&request.author, &view.access));
+    let entry = Entry { change: request.change(), request: request.digest, by, holder, time, act };
     let mut line = serde_json::to_vec(&entry).expect("an entry is plain data");
     line.push(b'\n');
     let full = "nothing was saved: a cluster may hold";

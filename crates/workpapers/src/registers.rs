@@ -6,7 +6,7 @@ use crate::reach::Disputes;
 use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
 use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Fate, Result, Terms, require};
 use corvid::B256;
-use ledger::{PeriodName, User, workpapers::WentBack};
+use ledger::{Access, PeriodName, User, workpapers::WentBack};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -52,12 +52,12 @@ pub(crate) fn key(register: PeriodName) -> String {
 
 impl Registers {
     /// Adds the entry `number`. It judges nothing, so a later change of the rules leaves the past as it was.
-    pub(crate) fn apply(&mut self, number: u64, Entry { change, request, by, time, act }: Entry) {
+    pub(crate) fn apply(&mut self, number: u64, Entry { change, request, by, holder, time, act }: Entry) {
         if self.holes.swallow(number, &act) {
             return;
         }
         self.changes.insert(change, (request, number));
-        let origin = Arc::new(Origin { entry: number, by, time });
+        let origin = Arc::new(Origin { entry: number, by, holder, time });
         match act {
             Act::Run { terms, outcomes } => self.apply_run(origin, *terms, outcomes),
             Act::Explain(target, explanation) => self.apply_sign_off(origin, target, Some(explanation)),
@@ -201,6 +201,7 @@ pub struct Reader<'a> {
     pub(crate) registers: &'a Registers,
     pub(crate) through: u64,
     pub(crate) user: &'a User,
+    pub(crate) access: &'a Access,
     pub(crate) periods: &'a [Closed],
     /// The highest number that a break has had.
     pub(crate) last_break: usize,

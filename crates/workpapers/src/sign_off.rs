@@ -4,7 +4,7 @@ use crate::entry::Target;
 use crate::reach::DISPUTED;
 use crate::registers::Seen;
 use crate::{Act, BreakId, Error, Explanation, Reader, Result, require};
-use ledger::{PeriodName, User};
+use ledger::PeriodName;
 
 /// A break as a request names it.
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ impl<'a> Reader<'a> {
         let Some(explained) = &seen.standing.explained else {
             return Err(Error::Conflict(format!("{id} has no explanation to approve")));
         };
-        let is_other = !User::is_one_name(&explained.origin.by, &self.user.name);
+        let is_other = !explained.origin.holder().person.may_be(&self.access.holder_of(self.user).person);
         require!(is_other, Forbidden, "you explained {id}, so another person must approve it");
         Ok(Act::Approve(target(&seen)))
     }

@@ -5,8 +5,9 @@
 
 use crate::{Basis, BreakId, Compared, Explanation, Fate, Finding, Saved, Terms};
 use jiff::Timestamp;
-use ledger::PeriodName;
+use ledger::{Holder, PeriodName};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +43,20 @@ impl State {
 pub(crate) struct Origin {
     pub entry: u64,
     pub by: String,
+    pub holder: Option<Box<Holder>>,
     pub time: Timestamp,
+}
+
+impl Origin {
+    pub fn holder(&self) -> Cow<'_, Holder> {
+        self.holder.as_deref().map_or_else(|| Cow::Owned(Holder::named(&self.by)), Cow::Borrowed)
+    }
+
+    /// Whether the author of either entry made the token with which the other was made, and so could have made both.
+    pub fn shares_token_with(&self, other: &Self) -> bool {
+        let [own, theirs] = [self, other].map(Self::holder);
+        own.has_token_from(&theirs) || theirs.has_token_from(&own)
+    }
 }
 
 pub(crate) struct Run {

@@ -109,12 +109,21 @@ impl Firm {
     fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
         let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
         let (user, disputes) = (&user(name), Disputes { from: self.disputed_from, resolved: &self.resolved });
-        read(Reader { registers, through, user, periods, last_break: *last_break, went_back: self.went_back, disputes })
+        read(Reader {
+            registers,
+            through,
+            user,
+            access: &Default::default(),
+            periods,
+            last_break: *last_break,
+            went_back: self.went_back,
+            disputes,
+        })
     }
 
     fn add(&mut self, by: &str, decide: impl FnOnce(Reader) -> Result<Act>) -> Result<()> {
         let (act, change) = (self.read(by, decide)?, ledger::digest(&self.lines.len()));
-        let entry = Entry { change, request: change, by: by.into(), time: Default::default(), act };
+        let entry = Entry { change, request: change, by: by.into(), holder: None, time: Default::default(), act };
         self.lines.push(serde_json::to_vec(&entry).unwrap());
         self.registers.apply(self.lines.len() as u64, serde_json::from_slice(self.lines.last().unwrap()).unwrap());
         self.last_break = self.last_break.max(self.registers.breaks.keys().last().map_or(0, |id| id.0));

@@ -11,7 +11,7 @@ use jiff::Timestamp;
 use ledger::warning::counted;
 use query::{Csv, Stamp};
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use workpapers::{Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
 
 /// A browser could not open a page with all of a large register's.
@@ -78,7 +78,9 @@ impl Scheduled {
             "Differences that the last runs set aside as small or excluded",
             "They are not among the breaks",
         );
-        let warnings = of_losses.chain(of_restore).chain(of_disputes).chain(of_sums).chain(of_policy).collect();
+        let of_tokens = shared_tokens(&breaks);
+        let warnings =
+            of_losses.chain(of_restore).chain(of_disputes).chain(of_sums).chain(of_policy).chain(of_tokens).collect();
         let list = BreakList { left_out, warnings, ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
@@ -105,6 +107,21 @@ impl Scheduled {
             books: SavedBooks::new(last_runs, &breaks),
         })
     }
+}
+
+/// A warning for each two people of whom one could have done what both did.
+fn shared_tokens(breaks: &[Row]) -> Vec<String> {
+    let mut counts = BTreeMap::<_, u64>::new();
+    for row in breaks.iter().filter(|row| row.one_made_the_others_token) {
+        let [explainer, approver] = [&row.explained_by, &row.approved_by].map(|it| it.as_deref().unwrap_or_default());
+        *counts.entry((explainer, approver)).or_default() += 1;
+    }
+    let warning = |((explainer, approver), count)| {
+        format!(
+            "Breaks that {explainer:?} explained and {approver:?} approved: {count}. One of the two made the other's token, and so could have done both."
+        )
+    };
+    counts.into_iter().map(warning).collect()
 }
 
 fn file_names(row: &Row) -> Vec<String> {
