@@ -231,6 +231,12 @@ interface SavedRun {
   saved_at: string;
 }
 
+type Saved = SavedRun &
+  Record<"added" | "reopened" | "cleared" | "set_aside", number> & {
+    material_in_aggregate?: boolean;
+    warnings: string[];
+  };
+
 type BreakState = "open" | "explained" | "approved" | "set_aside" | "superseded" | "cleared";
 
 type Register = Record<BreakState, number> & { register: string; last_run: SavedRun };
@@ -251,6 +257,11 @@ interface KeptBreak extends Omit<Break, "kind"> {
   date?: string;
   tx_hash?: string;
   state: BreakState;
+  /** Why it is set aside. */
+  reason?: string;
+  /** The register whose run its period's package has instead. */
+  superseded_by?: string;
+  disputed?: boolean;
   version: number;
   note: string | null;
   events: string[];
@@ -262,6 +273,11 @@ interface KeptBreak extends Omit<Break, "kind"> {
 }
 
 type BreakStep = KeptBreak & { step: string; by: string; time: string };
+type ShownBreak = KeptBreak & {
+  history: BreakStep[];
+  periods: { period: string; state: BreakState }[];
+  warnings: string[];
+};
 
 interface Diagnosis {
   event: string | null;
@@ -315,7 +331,7 @@ type Reconciled<Row> = Answer & {
   materiality?: Materiality;
   named_wallets?: { funds: string[]; summed?: boolean };
   not_in_books: string[];
-  saved?: SavedRun & { added: number; reopened: number; cleared: number; set_aside: number };
+  saved?: Saved;
   shared_wallets: SharedWallet[];
 };
 type Reconciliation = Reconciled<Break>;
@@ -330,6 +346,8 @@ interface Compared<Reply> {
   answer: Reply;
   headers: Headers;
   params: Params;
+  /** All the parameters of its request. */
+  sent: Params;
   provisional: boolean;
   files: Record<string, File>;
   body: BodyInit;

@@ -1,40 +1,38 @@
 // For admins: what each group may do, who is signed in, and the users who have tokens.
 
 import { ApiError, get } from "./api.js";
-import { changesFromNow } from "./changes.js";
-import { button, card, field, fill, form, h, submitButton } from "./dom.js";
+import { readToChange } from "./changes.js";
+import { confirmation } from "./confirmation.js";
+import { button, card, field, fill, form, h, nameInput, submitButton } from "./dom.js";
 import { capital, moment, visible } from "./format.js";
 import { reload } from "./route.js";
-import { confirm, empty, load, notice } from "./states.js";
+import { empty, load, notice, withdrawOnEdit } from "./states.js";
 import { table } from "./table.js";
 import { text } from "./values.js";
 
 /** @typedef {{ issuer: string, revocation_seconds: number, groups: Record<string, Omit<Me, "name">> }} Settings */
 /** @typedef {{ name: string, groups: string[], confirmed: string, expires: string }} Session */
-/** @typedef {(outcome: Element, method: string, path: string, body?: object, done?: (reply: Blob) => Promise<Child>) => Promise<void>} Send */
+/** @typedef {import("./changes.js").Change} Change */
+/** @typedef {{ role: string, funds: string[] | null }} Rights */
 
 /** @type {Page} */
 export function accessPage(main, _params, page) {
   const content = h("div");
   fill(main, h("h1", {}, "Who has access"), content);
   load(content, page, async (signal) => {
-    const change = await changesFromNow(signal);
-    /** @type {Send} */
-    const send = (outcome, method, path, body, done = async () => void reload()) =>
-      load(outcome, page, () => change(path, { method, body: JSON.stringify(body) }, done));
     const unlessOff = (/** @type {unknown} */ error) =>
       error instanceof ApiError && error.code === "not_found" ? null : Promise.reject(error);
-    /** @type {[any, { sessions: Session[] }, { users: Me[] }, { funds: { fund: string }[] }]} */
-    const [settings, { sessions }, { users }, { funds }] = await Promise.all([
-      get("sign-in", { signal }).catch(unlessOff),
-      get("sessions", { signal }),
-      get("users", { signal }),
+    /** @type {[any, any, any, { funds: { fund: string }[] }]} */
+    const [settings, sessions, users, { funds }] = await Promise.all([
+      readToChange("sign-in", signal).catch(unlessOff),
+      readToChange("sessions", signal),
+      readToChange("users", signal),
       get("funds", { signal }),
     ]);
     const registered = new Set(funds.map(({ fund }) => fund));
     const off = card("Groups", empty("Sign-in is off. “ledgerproof sign-in set” names an identity provider."));
-    const ofFirm = settings ? [groupsCard(settings, registered, send), sessionsCard(sessions, send)] : [off];
-    return h("div", { class: "sections" }, ...ofFirm, usersCard(users, registered, send));
+    const ofFirm = settings ? [groupsCard(settings, registered, page), sessionsCard(sessions, page)] : [off];
+    return h("div", { class: "sections" }, ...ofFirm, usersCard(users, registered, page));
   });
 }
 
@@ -80,45 +78,58 @@ function rightsFields(/** @type {Omit<Me, "name">} */ rights) {
 /** The place of a form, and that of its outcome. A question that is asked there lapses when the form is edited or replaced. */
 function editing() {
   const outcome = h("div");
-  const editor = h("div", { input: () => fill(outcome) });
+  const editor = withdrawOnEdit(h("div"), outcome);
   const open = (/** @type {Child[]} */ ...content) => (fill(outcome), fill(editor, ...content));
   return { editor, outcome, open };
 }
 
-/** @type {(funds: string[] | null, registered: Set<string>, outcome: Element, save: () => unknown) => unknown} */
-function saveOrAsk(funds, registered, outcome, save) {
-  const unknown = (funds ?? []).filter((fund) => !registered.has(fund)).map((fund) => `“${visible(fund)}”`);
-  if (!unknown.length) return save();
-  const effect = "Such a name gives access to whichever fund is registered under it later.";
-  return fill(outcome, confirm(`No fund is named ${unknown.join(" or ")}`, "Save all the same", save, effect));
+/** @type {(rights: Rights) => string} */
+const inWords = ({ role, funds }) =>
+  `${role}, with ${funds ? funds.map((fund) => `“${visible(fund)}”`).join(", ") || "no fund" : "every fund"}`;
+
+/** @type {(rights: Rights, earlier: Rights | null, registered: Set<string>) => Child[]} */
+function rightsDetails(rights, earlier, registered) {
+  const unknown = (rights.funds ?? []).filter((fund) => !registered.has(fund)).map((fund) => `“${visible(fund)}”`);
+  const effect = " Such a name gives access to whichever fund is registered under it later.";
+  return [
+    earlier && `Until now: ${inWords(earlier)}.`,
+    `From now on: ${inWords(rights)}.`,
+    unknown.length > 0 && h("p", {}, h("strong", {}, `No fund is named ${unknown.join(" or ")}.`), effect),
+  ];
 }
 
-/** @type {(settings: Settings, registered: Set<string>, send: Send) => HTMLElement} */
-function groupsCard(settings, registered, send) {
+/** @type {(read: [Settings, Change], registered: Set<string>, page: AbortSignal) => HTMLElement} */
+function groupsCard([settings, change], registered, page) {
   const { editor, outcome, open } = editing();
-  /** @type {(name: string, rights?: Omit<Me, "name">) => Promise<void>} */
+  /** @type {(name: string, rights?: Rights) => Promise<Child>} */
   const put = (name, rights) =>
-    send(outcome, "PUT", "sign-in", { ...settings, groups: { ...settings.groups, [name]: rights } });
+    change("sign-in", {
+      method: "PUT",
+      body: JSON.stringify({ ...settings, groups: { ...settings.groups, [name]: rights } }),
+    });
+
+  function askToRemove(/** @type {string} */ name) {
+    const [question, details] = [`Remove the group “${visible(name)}”?`, ["Its members lose what it gave them."]];
+    fill(outcome, confirmation(page, { question, details, label: "Remove it", act: () => put(name) }));
+  }
 
   function edit(/** @type {Me} */ group) {
-    const name = h("input", { required: true, value: group.name, readonly: group.name !== "" });
-    const chosen = rightsFields(group);
-    function save() {
-      const named = group.name || name.value.trim();
-      if (!group.name && rows.some((row) => row.name.trim() === named))
-        return fill(outcome, notice("bad", `The group “${visible(named)}” exists`, "To change it, choose its Edit."));
-      const rights = chosen.value();
-      return saveOrAsk(rights.funds, registered, outcome, () => put(named, rights));
+    const [name, chosen, isNew] = [nameInput(), rightsFields(group), group.name === ""];
+    [name.value, name.readOnly] = [group.name, !isNew];
+    function ask() {
+      const [named, rights] = [group.name || name.value.trim(), chosen.value()];
+      if (isNew && rows.some((row) => row.name.trim() === named))
+        return notice("bad", `The group “${visible(named)}” exists`, "To change it, choose its Edit.");
+      return confirmation(page, {
+        question: `Give the group “${visible(named)}” these rights?`,
+        details: rightsDetails(rights, isNew ? null : group, registered),
+        label: "Give these rights",
+        act: () => put(named, rights),
+      });
     }
-    const [question, effect] = [`Remove the group “${visible(group.name)}”?`, "Its members lose what it gave them."];
-    const askToRemove = () =>
-      fill(
-        outcome,
-        confirm(question, "Remove it", () => put(group.name), effect),
-      );
-    const remove = group.name !== "" && button("Remove this group", askToRemove);
+    const remove = !isNew && button("Remove this group", () => askToRemove(group.name));
     const fields = [field("Group", name), ...chosen.elements];
-    open(form("controls", save, ...fields, submitButton("Save"), remove));
+    open(form("controls", () => fill(outcome, ask()), ...fields, submitButton("Save"), remove));
     name.focus();
   }
 
@@ -130,59 +141,82 @@ function groupsCard(settings, registered, send) {
   return card("Groups", h("p", { class: "muted" }, promise), list, h("div", {}, add), editor, outcome);
 }
 
-/** @type {(sessions: Session[], send: Send) => HTMLElement} */
-function sessionsCard(sessions, send) {
+/** @type {(read: [{ sessions: Session[] }, Change], page: AbortSignal) => HTMLElement} */
+function sessionsCard([{ sessions }, change], page) {
   const outcome = h("div");
-  const end = (/** @type {string} */ name) => send(outcome, "DELETE", `sessions/${encodeURIComponent(name)}`);
+  const ask = (/** @type {string} */ name) =>
+    confirmation(page, {
+      question: `Sign “${visible(name)}” out?`,
+      details: ["All their sessions end at once, with whatever they have under way. They can sign in again."],
+      label: "Sign them out",
+      act: () => change(`sessions/${encodeURIComponent(name)}`, { method: "DELETE" }),
+    });
   /** @type {Column<Session>[]} */
   const columns = [
     { title: "Person", cell: ({ name }) => text(name) },
     { title: "Groups", cell: ({ groups }) => text(groups.join(", ")) },
     { title: "Last confirmed", cell: ({ confirmed }) => moment(confirmed) },
     { title: "Until", cell: ({ expires }) => moment(expires) },
-    { title: "Change", cell: ({ name }) => button("Sign out", () => end(name)) },
+    { title: "Change", cell: ({ name }) => button("Sign out", () => fill(outcome, ask(name))) },
   ];
   const list = sessions.length ? table("sessions", columns, sessions) : empty("Nobody is signed in.");
-  return card("Signed in", outcome, list);
+  return card("Signed in", list, outcome);
 }
 
-/** @type {(users: Me[], registered: Set<string>, send: Send) => HTMLElement} */
-function usersCard(users, registered, send) {
+/** @type {(read: [{ users: Me[] }, Change], registered: Set<string>, page: AbortSignal) => HTMLElement} */
+function usersCard([{ users }, change], registered, page) {
   const { editor, outcome, open } = editing();
-  function edit(/** @type {Me} */ { name, funds: earlier }) {
-    const funds = fundsFields(earlier);
-    const put = () => send(outcome, "PUT", `users/${encodeURIComponent(name)}/funds`, { funds: funds.value() });
-    const save = () => saveOrAsk(funds.value(), registered, outcome, put);
-    const controls = form("controls", save, ...funds.elements, submitButton("Save"));
-    open(h("p", {}, `${visible(name)} keeps the same token.`), controls).scrollIntoView();
+  const pathOf = (/** @type {string} */ name) => `users/${encodeURIComponent(name)}`;
+
+  function edit(/** @type {Me} */ user) {
+    const chosen = fundsFields(user.funds);
+    function ask() {
+      const funds = chosen.value();
+      return confirmation(page, {
+        question: `Give the user “${visible(user.name)}” these rights?`,
+        details: rightsDetails({ role: user.role, funds }, user, registered),
+        label: "Give these rights",
+        act: () => change(`${pathOf(user.name)}/funds`, { method: "PUT", body: JSON.stringify({ funds }) }),
+      });
+    }
+    const controls = form("controls", () => fill(outcome, ask()), ...chosen.elements, submitButton("Save"));
+    open(h("p", {}, `${visible(user.name)} keeps the same token.`), controls).scrollIntoView();
   }
 
   function add() {
-    const [name, chosen] = [
-      h("input", { required: true, autocomplete: "off" }),
-      rightsFields({ role: "analyst", funds: [] }),
-    ];
+    const [name, chosen] = [nameInput(), rightsFields({ role: "analyst", funds: [] })];
     async function showToken(/** @type {Blob} */ reply) {
       const { name, token } = JSON.parse(await reply.text());
       fill(editor);
       const headline = `This is the token of ${visible(name)}, and is shown only once`;
       return notice("good", headline, h("pre", { "aria-label": "Token" }, token), button("Done", reload));
     }
-    function save() {
-      const [path, user] = [`users/${encodeURIComponent(name.value.trim())}`, { ...chosen.value(), replace: false }];
-      return saveOrAsk(user.funds, registered, outcome, () => send(outcome, "PUT", path, user, showToken));
+    function ask() {
+      const [named, rights] = [name.value.trim(), chosen.value()];
+      const listed = users.find((user) => user.name.toLowerCase() === named.toLowerCase());
+      const advice = "Edit changes an analyst’s funds. For a new token or role, remove the user first.";
+      if (listed) return notice("bad", `The user “${visible(listed.name)}” exists`, advice);
+      const body = JSON.stringify({ ...rights, replace: false });
+      return confirmation(page, {
+        question: `Add the user “${visible(named)}”?`,
+        details: rightsDetails(rights, null, registered),
+        label: "Add them",
+        act: () => change(pathOf(named), { method: "PUT", body }, showToken),
+      });
     }
-    open(form("controls", save, field("User", name), ...chosen.elements, submitButton("Add")));
+    open(form("controls", () => fill(outcome, ask()), field("User", name), ...chosen.elements, submitButton("Add")));
     name.focus();
   }
 
-  function askToRemove(/** @type {Me} */ { name }) {
-    const remove = () => send(outcome, "DELETE", `users/${encodeURIComponent(name)}`);
+  function askToRemove(/** @type {Me} */ user) {
+    const asking = confirmation(page, {
+      question: `Remove the user “${visible(user.name)}”?`,
+      details: [`Until now: ${inWords(user)}.`, "Their token stops working at once."],
+      label: "Remove them",
+      act: () => change(pathOf(user.name), { method: "DELETE" }),
+    });
     open();
-    fill(
-      outcome,
-      confirm(`Remove the user “${visible(name)}”?`, "Remove them", remove, "Their token stops working at once."),
-    ).scrollIntoView();
+    fill(outcome, asking);
   }
 
   const columns = [

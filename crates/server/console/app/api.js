@@ -65,7 +65,7 @@ export const getWithHeaders = (path, options) =>
   call(path, options, async (response) => [await readJson(response), response.headers]);
 
 /** @type {(response: Response) => Promise<any>} */
-async function readJson({ body, headers }) {
+async function readJson({ body, headers, url }) {
   const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   // What a broken stream did bring is no JSON, and may say why.
@@ -73,7 +73,8 @@ async function readJson({ body, headers }) {
     text += part;
     if (Math.max(text.length, Number(headers.get("content-length"))) > MAX_JSON_BYTES) {
       await reader?.cancel();
-      throw new ApiError("limit", `the answer has more than ${MAX_JSON_BYTES >> 20} MiB: ask for less, or export it`);
+      const way = url.endsWith("/v1/sql") ? "export it" : "use the command line";
+      throw new ApiError("limit", `the answer has more than ${MAX_JSON_BYTES >> 20} MiB: ask for less, or ${way}`);
     }
   }
   const [, reason, code] = FAILURE_LINE.exec(text.slice(-FAILURE_LINE_BYTES)) ?? [];

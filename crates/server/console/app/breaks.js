@@ -1,13 +1,13 @@
 // Registers of breaks: their lists, and one break with its explanation, approval and history.
 
-import { ApiError, get, getFile } from "./api.js";
-import { repeatable } from "./changes.js";
+import { get, getFile } from "./api.js";
 import { button, card, field, fill, form, h, save, submitButton } from "./dom.js";
 import { fileName } from "./export.js";
-import { capital, count, moment, size, visible } from "./format.js";
+import { capital, clock, count, day, moment, size, visible } from "./format.js";
 import { stack } from "./paging.js";
-import { go, href, reload } from "./route.js";
-import { empty, failure, load, notice } from "./states.js";
+import { go, href } from "./route.js";
+import { signOff } from "./signoff.js";
+import { empty, failure, load, notice, warningList } from "./states.js";
 import { PAGE_ROWS, pagedTable, table } from "./table.js";
 import { amount, shortHex, symbolOf, text } from "./values.js";
 
@@ -15,8 +15,8 @@ const STATES = /** @type {const} */ (["open", "explained", "approved", "set_asid
 
 const inWords = (/** @type {string} */ name) => capital(name.replaceAll("_", " "));
 
-/** The node's limit, for the files of one explanation. */
-const MAX_FILE_BYTES = 32 << 20;
+/** @type {(state: string) => boolean} Such a break keeps the amounts of the last run that found it. */
+const isGone = (state) => state === "cleared" || state === "set_aside";
 
 /** @type {(register: string, params?: Params) => HTMLElement} */
 export const registerLink = (register, params) => h("a", { href: href("register", { register, ...params }) }, register);
@@ -25,22 +25,33 @@ export const registerLink = (register, params) => h("a", { href: href("register"
 const place = (period, block) => (period === null ? `block ${count(block)}` : `the period ${period}`);
 
 /** @type {(run: SavedRun) => string} */
-const runWords = (run) =>
+export const runWords = (run) =>
   `${capital(run.compared)} of ${place(run.periods.join(" and the period ") || null, run.block)}, saved by ${visible(run.saved_by)} on ${moment(run.saved_at)}`;
 
 /** @type {(name: string | null, time: string | null) => Child} */
-const person = (name, time) => name !== null && stack(text(name), h("small", {}, moment(time ?? 0)));
+const person = (name, time) =>
+  name !== null && stack(text(name), h("small", {}, day(time ?? 0)), h("small", {}, clock(time ?? 0)));
 
 /** @type {(note: string | null) => Child} */
-const noteOf = (note) => note !== null && stack(...note.split(/\r?\n/).map(text));
+const noteOf = (note) => note !== null && h("span", { class: "stack note" }, ...note.split(/\r?\n/).map(text));
+
+/** @type {(row: KeptBreak, state: string) => HTMLElement} With all that qualifies it. */
+function stateOf({ reason, disputed, superseded_by: other }, state) {
+  const remarks = [
+    reason,
+    disputed && "Its blocks are disputed",
+    other && `The package has the run in ${other} instead`,
+  ];
+  return stack(inWords(state), ...remarks.map((remark) => remark && h("small", { class: "reason" }, text(remark))));
+}
 
 /** @type {Column<KeptBreak>} */
-const RUN = { title: "Run of", cell: (row) => capital(place(row.period, row.run_block)) };
+const RUN = { title: "Run of", cell: (row) => h("bdi", {}, capital(place(row.period, row.run_block))) };
 
 /** @type {Column<KeptBreak>[]} */
 const COLUMNS = [
   { title: "Break", cell: ({ id, period }) => h("a", { href: href("break", { id, period }) }, id) },
-  { title: "State", cell: (row) => inWords(row.state) },
+  { title: "State", cell: (row) => stateOf(row, row.state) },
   RUN,
   { title: "Fund", cell: (row) => text(row.fund) },
   {
@@ -57,10 +68,23 @@ const COLUMNS = [
         shortHex(hash ?? null),
       ),
   },
-  { title: "Books − chain", numeric: true, cell: (row) => h("strong", {}, amount(row.difference, row)) },
+  {
+    title: "Books − chain",
+    numeric: true,
+    cell: (row) =>
+      h(
+        "div",
+        {},
+        h("strong", {}, amount(row.difference, row)),
+        isGone(row.state) && stack(h("small", {}, "when last found")),
+      ),
+  },
   { title: "Explained by", cell: (row) => person(row.explained_by, row.explained_at) },
   { title: "Approved by", cell: (row) => person(row.approved_by, row.approved_at) },
 ];
+
+/** @type {(name: string, rows: KeptBreak[]) => HTMLElement} */
+const breakTable = (name, rows) => h("div", { class: "many-amounts" }, table(name, COLUMNS, rows));
 
 /** @type {Page} */
 export function registersPage(main, _params, page) {
@@ -88,7 +112,9 @@ export function registersPage(main, _params, page) {
 export function registerPage(main, params, page) {
   const [register, content] = [params.get("register") ?? "", h("div")];
   const asked = { register, state: params.get("state"), period: params.get("period"), new: params.has("new") };
-  const options = STATES.map((state) => new Option(inWords(state), state, false, state === asked.state));
+  const options = [...STATES, "superseded"].map(
+    (state) => new Option(inWords(state), state, false, state === asked.state),
+  );
   const state = h("select", {}, new Option("Any", ""), ...options);
   const period = h("select", {}, new Option("None: each break’s last run", ""));
   const isNew = h("input", { type: "checkbox", checked: asked.new });
@@ -107,7 +133,7 @@ export function registerPage(main, params, page) {
     const { periods } = await get("periods", { signal });
     period.length = 1;
     period.append(...periods.map(({ name }) => new Option(name, name, false, name === asked.period)));
-    /** @type {{ last_run: SavedRun, breaks: KeptBreak[], next: string | null }} */
+    /** @type {{ last_run: SavedRun, breaks: KeptBreak[], next: string | null, warnings?: string[] }} */
     const answer = await get("breaks", {
       params: { ...asked, cursor: params.get("cursor"), limit: PAGE_ROWS },
       signal,
@@ -116,57 +142,11 @@ export function registerPage(main, params, page) {
     return card(
       "Breaks",
       h("p", { class: "remark" }, "The last run: ", h("bdi", {}, runWords(answer.last_run)), "."),
-      breaks.length ? table("breaks", COLUMNS, breaks) : empty("There is no such break."),
+      warningList(answer.warnings),
+      breaks.length ? breakTable("breaks", breaks) : empty("There is no such break."),
       cursor && h("p", { class: "links" }, h("a", { href: href("register", { ...asked, cursor }) }, "Next page")),
     );
   });
-}
-
-/** @type {(file: File) => Promise<{ name: string, base64: string }>} */
-const encoded = (file) =>
-  new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve({ name: file.name, base64: String(reader.result).replace(/^.*,|^data:$/, "") });
-    reader.onerror = () => reject(reader.error);
-    reader.readAsDataURL(file);
-  });
-
-/** @type {(row: KeptBreak, page: AbortSignal) => HTMLElement} Each change is of the version that the page shows. */
-function signOff({ id, state, version, period }, page) {
-  const [note, events] = [h("textarea", { rows: 3, required: true }), h("input", { placeholder: "167/0/2" })];
-  const [chosen, outcome] = [h("input", { type: "file", multiple: true }), h("div", { class: "outcome" })];
-  const once = repeatable();
-
-  /** @type {(what: string, body: () => Promise<string>) => Promise<void>} */
-  const add = (what, body) =>
-    load(outcome, page, async (signal) => {
-      const request = { params: { version, period }, body: await body(), signal };
-      await once(what + request.body, (changeId) => get(`breaks/${id}/${what}`, { ...request, changeId }));
-      return void reload();
-    });
-
-  async function explanation() {
-    const files = [...(chosen.files ?? [])];
-    if (files.reduce((sum, file) => sum + file.size, 0) > MAX_FILE_BYTES)
-      throw new ApiError("limit", `an explanation’s files may have ${MAX_FILE_BYTES >> 20} MiB together`);
-    const listed = events.value.split(/[\s,]+/).filter(Boolean);
-    return JSON.stringify({ note: note.value, events: listed, files: await Promise.all(files.map(encoded)) });
-  }
-
-  const approve = button("Approve this explanation", () => add("approval", async () => ""));
-  return card(
-    "Sign-off",
-    state === "explained" && h("div", { class: "buttons" }, approve),
-    form(
-      "controls",
-      () => add("explanation", explanation),
-      field("Note", note),
-      field("Events", events),
-      field("Files", chosen),
-      submitButton(state === "open" ? "Explain" : "Explain anew"),
-    ),
-    outcome,
-  );
 }
 
 /** @type {(row: KeptBreak, outcome: HTMLElement, signal: AbortSignal) => HTMLElement} */
@@ -189,29 +169,40 @@ export function breakPage(main, params, page) {
   fill(main, h("div", {}, crumb, h("h1", {}, text(id))), content);
   /** @type {Column<BreakStep>[]} */
   const steps = [
-    { title: "Step", cell: (row) => inWords(row.step) },
+    { title: "Step", cell: (row) => stateOf({ ...row, superseded_by: undefined }, row.step) },
     { title: "By", cell: (row) => person(row.by, row.time) },
     RUN,
-    { title: "Books", numeric: true, cell: (row) => amount(row.books, row) },
-    { title: "Chain", numeric: true, cell: (row) => amount(row.chain, row) },
+    { title: "Books", numeric: true, cell: (row) => !isGone(row.step) && amount(row.books, row) },
+    { title: "Chain", numeric: true, cell: (row) => !isGone(row.step) && amount(row.chain, row) },
     { title: "Explanation", cell: (row) => row.step === "explained" && explanationOf(row, outcome, page) },
   ];
-  load(content, page, async (signal) => {
+  /** @param {string[]} [warnings] Those of a sign-off that was just made. */
+  const read = (warnings = []) => load(content, page, (signal) => draw(warnings, signal));
+  const signOffCard = signOff(page, read);
+
+  /** @type {(warnings: string[], signal: AbortSignal) => Promise<Child>} */
+  async function draw(warnings, signal) {
     if (!/^b-\d+$/i.test(id)) return notice("bad", "The ID of a break has the form B-17");
-    /** @type {KeptBreak & { history: BreakStep[], periods: { period: string, state: BreakState }[] }} */
-    const row = await get(`breaks/${id}`, { params: { period: params.get("period") }, signal });
+    /** @type {[ShownBreak, Me]} */
+    const [row, me] = await Promise.all([
+      get(`breaks/${id}`, { params: { period: params.get("period") }, signal }),
+      get("me", { signal }),
+    ]);
     const elsewhere = row.periods
-      .filter(({ period }) => period !== row.period)
+      .filter(({ period, state }) => period !== row.period && state !== "superseded")
       .map(({ period, state }) => h("a", { href: href("break", { id, period }) }, `${inWords(state)} in ${period}`));
     return h(
       "div",
       { class: "sections" },
       h("p", { class: "links" }, h("span", {}, "In the register ", registerLink(row.register)), ...elsewhere),
-      card("Now", table("break", COLUMNS, [row])),
+      warningList([...new Set([...row.warnings, ...warnings])]),
+      card("Now", breakTable("break", [row])),
       row.note !== null && card("Explanation", explanationOf(row, outcome, page)),
       outcome,
-      ["open", "explained", "approved"].includes(row.state) && signOff(row, page),
-      card("History", table("history", steps, row.history)),
+      ["open", "explained", "approved"].includes(row.state) && signOffCard(row, me),
+      card("History", h("div", { class: "many-amounts" }, table("history", steps, row.history))),
     );
-  });
+  }
+
+  read();
 }

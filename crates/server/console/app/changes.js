@@ -1,19 +1,30 @@
 // Changes. An admin's names the revision of the ledger that the page showed, so it undoes none made since.
 
-import { getFile, getWithHeaders } from "./api.js";
+import { ApiError, getFile, getWithHeaders } from "./api.js";
+import { button } from "./dom.js";
+import { reload } from "./route.js";
 import { failure } from "./states.js";
 
-/** @typedef {{ method?: string, params?: Params, body?: BodyInit }} Change */
-
 /**
- * Call it before fetching what is shown. What it gives makes a change, and then gives what `done` does or why it failed.
- * @type {(signal: AbortSignal) => Promise<(path: string, change: Change, done: (reply: Blob) => Child | Promise<Child>) => Promise<Child>>}
+ * Makes a change, and then gives what `done` does or why it failed.
+ * @typedef {(path: string, request: { method?: string, params?: Params, body?: BodyInit },
+ *   done?: (reply: Blob) => Child | Promise<Child>) => Promise<Child>} Change
  */
-export async function changesFromNow(signal) {
-  const [, headers] = await getWithHeaders("me", { signal });
+
+/** @type {(error: unknown) => Child} */
+function refusal(error) {
+  if (error instanceof ApiError && ["invalid", "exists"].includes(error.code)) return failure(error);
+  return failure(error, "Look at how things stand now before you try again.", button("Read it again", reload));
+}
+
+/** @type {<Reply>(path: string, signal: AbortSignal) => Promise<[Reply, Change]>} Gives the reply, and the way to change it. */
+export async function readToChange(path, signal) {
+  const [reply, headers] = await getWithHeaders(path, { signal });
   const revision = headers.get("ledger-revision") ?? "";
-  const advice = "Look at how things stand now before you try again.";
-  return (path, change, done) => getFile(path, { ...change, revision }).then(done, (error) => failure(error, advice));
+  return [
+    reply,
+    (path, request, done = () => void reload()) => getFile(path, { ...request, revision }).then(done, refusal),
+  ];
 }
 
 /**

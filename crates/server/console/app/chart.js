@@ -17,6 +17,9 @@ const QUARTERS = [0, 1, 2, 3, 4];
 const nameOf = (/** @type {Token} */ held) =>
   `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}${held.token_id ? ` item ${held.token_id}` : ""}`;
 
+/** @type {(warning: string) => string} The frame has the same words for the tokens that are negative at the end. */
+const ofPoints = (warning) => warning.replace(/^Negative balances:/, "Negative points in this chart:");
+
 /** @type {Tab} */
 export function chartTab(panel, { fund, wallet, at, so_far, after, period, token, token_id, provisional }, page) {
   /** @type {(stamp: Stamp, signal: AbortSignal) => Promise<Token[]>} Those that were held at some time in the period. */
@@ -73,7 +76,7 @@ export function chartTab(panel, { fund, wallet, at, so_far, after, period, token
         const named = { ...chosen, symbol: series.symbol, decimals: series.decimals };
         option.text = nameOf(named);
         const drawn = h("div", { class: "scroll" }, plot(series.points, named));
-        return h("div", {}, warningList(series.warnings), drawn, pointTable(series.points, named));
+        return h("div", {}, warningList(series.warnings?.map(ofPoints)), drawn, pointTable(series.points, named));
       });
     }
 

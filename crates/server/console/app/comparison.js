@@ -2,13 +2,13 @@
 
 import { ApiError, get, getWithHeaders, session } from "./api.js";
 import { boundFields, markWhileEdited } from "./bound.js";
-import { registerLink } from "./breaks.js";
 import { repeatable } from "./changes.js";
-import { button, field, form, h, submitButton } from "./dom.js";
-import { count, moment, plural, visible } from "./format.js";
+import { button, field, fill, form, h, submitButton } from "./dom.js";
+import { moment, plural, visible } from "./format.js";
 import { policyControls, scale } from "./materiality.js";
 import { filePicker } from "./picker.js";
-import { current, markAsked } from "./route.js";
+import { current, href, markAsked } from "./route.js";
+import { savedNotices, savingCard } from "./saving.js";
 import { sharing } from "./sharing.js";
 import { OPTION, empty, failure, load, notice } from "./states.js";
 import { text } from "./values.js";
@@ -39,10 +39,25 @@ function fileControls() {
     order: choice(DATE_ORDERS),
     netting: choice(NETTINGS),
     policy: policyControls(),
-    register: h("input", { type: "text", placeholder: "None" }),
     once: repeatable(),
   };
 }
+
+/** @type {(own: ReturnType<typeof fileControls>, hasPeriod: boolean, ofBound: Child[]) => Child[]} */
+const fieldsOf = (own, hasPeriod, ofBound) => [
+  field("Books file", own.picker.input),
+  field("Unit", own.unit),
+  field("Columns to ignore", own.ignored),
+  field("Text to ignore", own.skipped),
+  field("Sheet", own.sheet),
+  hasPeriod && field("Dates such as 01/02/2026", own.order),
+  hasPeriod && field("Window in days", own.days),
+  hasPeriod && field("A row may net", own.netting),
+  ...ofBound,
+  h("label", { class: "check" }, own.exact, "The digits are exact"),
+  h("label", { class: "check" }, own.summed, "Add up the wallets"),
+  own.policy.element,
+];
 
 /** @type {(controls: ReturnType<typeof fileControls>) => Params} How the file is to be read. */
 const readingOf = ({ unit, ignored, skipped, exact, summed, sheet }) => ({
@@ -98,10 +113,6 @@ function offer(error, field) {
 
 const namesOf = (/** @type {File[]} */ files) => files.map((file) => file.name).join("|");
 
-/** @type {(file: File) => Promise<number>} It tells a corrected file from a repeat. The node refuses an ID whose files differ. */
-const checksum = async (file) =>
-  new Uint8Array(await file.arrayBuffer()).reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0);
-
 /** @type {(files: Record<string, File>) => File | FormData} */
 function bodyOf(files) {
   const body = new FormData();
@@ -109,22 +120,35 @@ function bodyOf(files) {
   return Object.keys(files).length > 1 ? body : files.books;
 }
 
+/** @type {(signal: AbortSignal) => Promise<Child>} The way on for a limited analyst whose books have other funds too. */
+async function oneFundAtATime(signal) {
+  /** @type {Me} */
+  const { funds } = await get("me", { signal });
+  const question = Object.fromEntries(current().params);
+  const links = (funds ?? [])
+    .slice(0, FEW_FUNDS)
+    .map((fund) => h("a", { href: href("fund", { ...question, fund, tab: "reconcile" }) }, text(fund)));
+  const more = funds && funds.length > FEW_FUNDS && h("a", { href: href("funds") }, "Your other funds");
+  const advice = "If the file has other clients’ funds too, reconcile one of yours at a time:";
+  return links.length > 0 && h("p", { class: "links" }, h("span", {}, advice), ...links, more);
+}
+
 /**
- * Saves the run too, if a register is named.
- * @type {(call: string, own: ReturnType<typeof fileControls>, files: Record<string, File>, request: import("./api.js").Options) => Promise<[any, Headers]>}
+ * Shows a refusal of the books with its way on, and throws any other error again.
+ * @type {(error: unknown, fund: string | undefined, skipped: HTMLInputElement, signal: AbortSignal) => Promise<Child>}
  */
-async function send(call, { register, once }, files, request) {
-  const params = { ...request.params, save: register.value.trim() };
-  if (!params.save) return getWithHeaders(call, request);
-  const content = JSON.stringify([params, await Promise.all(Object.values(files).map(checksum))]);
-  return once(content, (changeId) => getWithHeaders(call, { ...request, params, changeId }));
+async function refusal(error, fund, skipped, signal) {
+  if (!(error instanceof ApiError)) throw error;
+  if (error.code === "forbidden" && fund === undefined) return failure(error, await oneFundAtATime(signal));
+  if (error.code === "invalid") return failure(error, offer(error, skipped));
+  throw error;
 }
 
 /** @type {(kind: Comparison<any>, fund: string | undefined, page: AbortSignal) => HTMLElement} */
 export function comparer({ call, hasPeriod, help, draw }, fund, page) {
   const [token, last] = [session.token(), kept[call]];
   const own = (kept[call] = last?.token === token && last.fund === fund ? last : { token, fund, ...fileControls() });
-  const { picker, unit, ignored, skipped, exact, sheet, days, order, policy, compared } = own;
+  const { picker, days, order, policy, compared } = own;
   const bound = boundFields(current().params, hasPeriod);
   const matching = () => ({
     after: bound.asked().after,
@@ -146,8 +170,16 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     load(result, page, async (signal) => {
       const cause = await whatChanged(compared, own, signal);
       if (cause) return notice("warning", "The last reconciliation is out of date", `${cause} Choose Reconcile.`);
-      return draw(compared, signal);
+      return show(compared, signal);
     });
+  }
+
+  /** @type {(shown: Compared<any>, signal: AbortSignal) => HTMLElement} */
+  function show(shown, signal) {
+    const saved = (/** @type {Compared<any>} */ run) => fill(result, show((own.compared = run), signal));
+    const maySave = shown.answer.certified && !shown.answer.saved;
+    const saving = maySave && savingCard(shown, { call, once: own.once, page: signal }, saved);
+    return h("div", { class: "sections" }, saving, draw(shown, signal));
   }
 
   async function compare(/** @type {AbortSignal} */ signal) {
@@ -158,30 +190,17 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     const files = { books: await picker.read(), ...(await policy.read()) };
     const [body, sent] = [bodyOf(files), { ...params, provisional, so_far, file_names: namesOf(Object.values(files)) }];
     try {
-      const [answer, headers] = await send(call, own, files, { params: sent, body, signal });
-      return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);
+      const [answer, headers] = await getWithHeaders(call, { params: sent, body, signal });
+      return show((own.compared = { answer, headers, params, sent, provisional, files, body }), signal);
     } catch (error) {
-      if (error instanceof ApiError && error.code === "invalid") return failure(error, offer(error, skipped));
-      throw error;
+      return refusal(error, fund, own.skipped, signal);
     }
   }
 
   const controls = form(
     "controls",
     () => load(result, page, compare),
-    field("Books file", picker.input),
-    field("Unit", unit),
-    field("Columns to ignore", ignored),
-    field("Text to ignore", skipped),
-    field("Sheet", sheet),
-    hasPeriod && field("Dates such as 01/02/2026", order),
-    hasPeriod && field("Window in days", days),
-    hasPeriod && field("A row may net", own.netting),
-    ...bound.elements,
-    h("label", { class: "check" }, exact, "The digits are exact"),
-    h("label", { class: "check" }, own.summed, "Add up the wallets"),
-    policy.element,
-    field("Save in the register", own.register),
+    ...fieldsOf(own, hasPeriod, bound.elements),
     submitButton("Reconcile"),
   );
   const isFile = (/** @type {unknown} */ target) => target instanceof HTMLInputElement && target.type === "file";
@@ -206,14 +225,7 @@ export function remarks({ answer, headers, files: { books } }, counts) {
     agrees
       ? notice(certified ? "good" : "warning", agreement + but, extent, omitted(answer.not_in_books))
       : notice("bad", disagreement, extent, omitted(answer.not_in_books)),
-    saved &&
-      notice(
-        "good",
-        "The run is saved",
-        `Added: ${count(saved.added)}. Reopened: ${count(saved.reopened)}. Cleared: ${count(saved.cleared)}.`,
-        saved.set_aside > 0 && ` Set aside: ${count(saved.set_aside)}.`,
-        h("p", {}, "Explain its breaks in ", registerLink(saved.register), "."),
-      ),
+    ...(saved ? savedNotices(saved) : []),
     lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),
     skipped.has("count") &&
       notice("warning", others, `The most like this one: ${visible(skipped.getAll("fund").join(", "))}.`),

@@ -67,6 +67,9 @@ export const button = (label, click) => h("button", { type: "button", click }, l
 /** @type {(label: string, control: Element) => HTMLElement} */
 export const field = (label, control) => h("label", { class: "field" }, h("span", {}, label), control);
 
+/** Spaces alone are no name. */
+export const nameInput = () => h("input", { required: true, pattern: ".*\\S.*", title: "A name", autocomplete: "off" });
+
 /** @type {(className: string, submit: () => unknown, ...children: Child[]) => HTMLFormElement} */
 export function form(className, submit, ...children) {
   const element = h("form", { class: className, submit: (event) => (event.preventDefault(), submit()) });

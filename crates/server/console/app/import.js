@@ -1,19 +1,20 @@
 // For admins: shows what a funds file would change, and then imports it. A fund can be removed here too.
 
 import { get, getWithHeaders } from "./api.js";
-import { changesFromNow } from "./changes.js";
-import { button, card, field, fill, form, h, submitButton } from "./dom.js";
+import { readToChange } from "./changes.js";
+import { confirmation } from "./confirmation.js";
+import { card, field, fill, form, h, nameInput, submitButton } from "./dom.js";
 import { count, plural, visible } from "./format.js";
 import { addressLink } from "./links.js";
 import { filePicker } from "./picker.js";
 import { sharing } from "./sharing.js";
-import { cancel, confirm, empty, load, notice, warningList } from "./states.js";
+import { cancel, empty, load, notice, warningList, withdrawOnEdit } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
 /** @typedef {{ fund: string, wallet: string, from_block: number, to_block: number | null }} FundRow */
 /**
- * @typedef {{ funds: number, new_funds: string[], added: FundRow[], removed: FundRow[], rows_added: number,
+ * @typedef {{ funds_version: number, funds: number, new_funds: string[], added: FundRow[], removed: FundRow[], rows_added: number,
  *   rows_removed: number, shared_wallets: SharedWallet[], warnings: string[] }} Preview
  */
 
@@ -34,13 +35,26 @@ export function importPage(main, _params, page) {
   const result = h("div", {}, empty(HELP));
 
   async function preview(/** @type {AbortSignal} */ signal) {
-    const [body, change] = [await picker.read(), await changesFromNow(signal)];
+    // A preview has no revision of its own, so this is one from before it.
+    const [body, [, change]] = [await picker.read(), await readToChange("me", signal)];
     const params = { add: add.checked, ignore_columns: ignored.value, ignore_text: skipped.value, sheet: sheet.value };
     /** @type {[Preview, Headers]} */
     const [found, headers] = await getWithHeaders("funds", { params: { ...params, dry_run: true }, body, signal });
-    const done = () => notice("good", `Imported ${plural(found.funds, "fund")}`);
-    const carryOut = button("Import", () => load(result, page, () => change("funds", { params, body }, done)));
-    return h("div", { class: "sections" }, ...describe(found, headers.get("skipped-lines"), carryOut));
+    const shown = h("div", { class: "sections" });
+    const done = () => void fill(shown, notice("good", `Imported ${plural(found.funds, "fund")}`));
+    const asking = confirmation(page, {
+      ...summary(found, headers.get("skipped-lines")),
+      label: "Import",
+      act: () => change("funds", { params, body }, done),
+    });
+    return fill(
+      shown,
+      asking,
+      listed("Removed", found.removed, found.rows_removed),
+      listed("Added", found.added, found.rows_added),
+      warningList(found.warnings),
+      sharing(found.shared_wallets),
+    );
   }
 
   const controls = form(
@@ -66,37 +80,38 @@ export function importPage(main, _params, page) {
 
 /** @type {(page: AbortSignal) => HTMLElement} */
 function removal(page) {
-  const [name, outcome] = [h("input", { required: true, autocomplete: "off" }), h("div")];
+  const [name, outcome] = [nameInput(), h("div")];
   async function ask(/** @type {AbortSignal} */ signal) {
-    const [fund, change] = [name.value, await changesFromNow(signal)];
+    const fund = name.value;
+    /** @type {[{ funds_version: number }, import("./changes.js").Change]} */
+    const [{ funds_version: version }, change] = await readToChange("funds", signal);
     const done = () => notice("good", `Removed ${visible(fund)}`);
-    const remove = () => load(outcome, page, () => change("funds", { method: "DELETE", params: { fund } }, done));
-    return confirm(`Remove the fund “${visible(fund)}”?`, "Remove it", remove);
+    return confirmation(page, {
+      question: `Remove the fund “${visible(fund)}”?`,
+      details: [`It is removed as fund list v${version} has it, with all its wallets.`],
+      label: "Remove it",
+      act: () => change("funds", { method: "DELETE", params: { fund } }, done),
+    });
   }
-  name.addEventListener("input", () => (cancel(outcome), fill(outcome)));
+  const fields = [field("Its exact name", name), h("button", {}, "Remove")];
+  const controls = form("controls", () => load(outcome, page, ask), ...fields);
   return card(
     "Remove a fund",
     h("p", { class: "muted" }, "Earlier versions of the list keep it, and so do the answers that name them."),
-    form("controls", () => load(outcome, page, ask), field("Its exact name", name), h("button", {}, "Remove")),
+    withdrawOnEdit(controls, outcome),
     outcome,
   );
 }
 
-/** @type {(found: Preview, titles: string | null, action: Child) => Child[]} */
-function describe({ new_funds: fresh, rows_added: more, rows_removed: fewer, ...found }, titles, action) {
-  const headline = `This would add ${plural(more, "row")}, and remove ${count(fewer)}`;
-  const remarks = [
+/** @type {(found: Preview, titles: string | null) => { question: string, details: Child[] }} */
+const summary = ({ funds_version: version, new_funds: fresh, rows_added: more, rows_removed: fewer }, titles) => ({
+  question: `This would add ${plural(more, "row")}, and remove ${count(fewer)}`,
+  details: [
+    `The file was compared with fund list v${version}.`,
     fresh.length > 0 && `New funds: ${visible(fresh.join(", "))}.`,
     titles && `These lines stand above the header, and were not read: ${titles}.`,
-  ];
-  return [
-    notice(fewer ? "warning" : "good", headline, ...remarks, action),
-    listed("Removed", found.removed, fewer),
-    listed("Added", found.added, more),
-    warningList(found.warnings),
-    sharing(found.shared_wallets),
-  ];
-}
+  ],
+});
 
 /** @type {(name: string, rows: FundRow[], total: number) => Child} */
 function listed(name, rows, total) {

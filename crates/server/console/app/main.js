@@ -55,7 +55,7 @@ let known;
 /** @type {(signal: AbortSignal) => HTMLElement} */
 function userLabel(signal) {
   const [token, label] = [session.token(), h("a", { href: href("account"), title: "Your account" })];
-  if (known?.token === token) return fill(label, known.label);
+  if (known?.token === token) fill(label, known.label);
   const show = (/** @type {Me} */ { name, role, funds }) => {
     const rights = funds ? `limited to ${plural(funds.length, "fund")}` : role;
     known = { token, label: name === rights ? name : `${visible(name)} · ${rights}` };

@@ -89,12 +89,13 @@ const TOTALS = [
  * @param {{ columns: Column<Row>[], words: (row: Row) => string, tools: Child }} shown The last column has links.
  * @returns {Child[]}
  */
-export function differences({ breaks, set_aside: small = [], materiality }, { columns: own, words, tools }) {
+export function differences({ agrees, breaks, set_aside: small = [], materiality }, { columns: own, words, tools }) {
   const columns = materiality ? [...own.slice(0, -1), VALUE, ...own.slice(-1)] : own;
   /** @type {(name: string, rows: Row[], tools?: Child) => HTMLElement} */
   function list(name, rows, tools) {
     const sought = (/** @type {Row} */ row) => `${words(row)} ${row.class ?? ""}`;
-    const { element } = pagedTable({ name, columns, rows, none: "There is no break.", words: sought, tools });
+    const none = agrees ? "There is no break." : "No one difference is material, but together they are.";
+    const { element } = pagedTable({ name, columns, rows, none, words: sought, tools });
     element.classList.add("many-amounts");
     return element;
   }

@@ -1,13 +1,13 @@
 // One closed period: its package, and what later corrections have restated.
 
-import { get, getFile } from "./api.js";
+import { get, getFileWithHeaders } from "./api.js";
 import { bounded } from "./bound.js";
 import { card, field, fill, form, h, save, submitButton } from "./dom.js";
 import { fileName } from "./export.js";
 import { capital, plural, visible } from "./format.js";
 import { extentOf, versionsOf } from "./periods.js";
 import { href } from "./route.js";
-import { load, notice } from "./states.js";
+import { load, notice, warningList } from "./states.js";
 import { pagedTable } from "./table.js";
 import { amount, hex, text, tokenColumn, tokenWords } from "./values.js";
 
@@ -42,6 +42,14 @@ const restatementColumns = (stamp) => [
   { title: "Difference", numeric: true, cell: difference },
 ];
 
+/** @type {(headers: Headers) => string[]} Those of a package. A header has room for the first only. */
+function warningsOf(headers) {
+  const told = new URLSearchParams(headers.get("package-warnings") ?? "");
+  const lines = told.getAll("warning");
+  const more = Number(told.get("count")) - lines.length;
+  return more > 0 ? [...lines, `And ${plural(more, "more warning")}. The package’s index.html has them all.`] : lines;
+}
+
 /** @type {(period: string, page: AbortSignal) => HTMLElement} */
 function packaging(period, page) {
   const kind = h("select", {}, new Option("Holdings", "holdings"), new Option("Statements", "statement"));
@@ -54,13 +62,15 @@ function packaging(period, page) {
     const include = await Promise.all([...(included.files ?? [])].map((file) => file.text()));
     const order = { period, kind: kind.value, funds: names.length ? names : null, include };
     const body = JSON.stringify(order);
-    const [file, folder] = [await getFile("package", { body, signal }), fileName(`${period}-${order.kind}`)];
+    const [file, headers] = await getFileWithHeaders("package", { body, signal });
+    const [folder, warnings] = [fileName(`${period}-${order.kind}`), warningsOf(headers)];
     /** @type {{ chain_key: string, cluster_keys: string[] }} */
     const keys = await get("keys", { signal });
     save(file, `${folder}.zip`);
     const command = `ledgerproof verify ${folder} --chain-key ${keys.chain_key} --cluster-key ${keys.cluster_keys}`;
     const advice = "Unpack it into a folder of its own. Anyone who has the keys can then check it with no cluster.";
-    return notice("good", `Saved as ${folder}.zip`, advice, h("pre", {}, command));
+    const saved = notice(warnings.length ? "warning" : "good", `Saved as ${folder}.zip`, advice, h("pre", {}, command));
+    return h("div", { class: "sections" }, warningList(warnings), saved);
   }
 
   const fields = [

@@ -2,15 +2,16 @@
 
 import { get } from "./api.js";
 import { boundFields } from "./bound.js";
+import { confirmation } from "./confirmation.js";
 import { card, field, fill, form, h, submitButton } from "./dom.js";
 import { count, moment, span } from "./format.js";
 import { stack } from "./paging.js";
 import { go, href } from "./route.js";
-import { cancel, confirm, load } from "./states.js";
+import { load, withdrawOnEdit } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
 
-/** @type {(period: Period) => string} */
+/** @type {(period: Stamp | Period) => string} */
 export const versionsOf = (period) =>
   `fund list v${period.funds_version} · tokens v${period.tokens_version} · decoder v${period.decoder_version}`;
 
@@ -34,7 +35,29 @@ const COLUMNS = [
   { title: "Closed", cell: (period) => h("span", {}, `${moment(period.closed_at)}, by `, text(period.closed_by)) },
 ];
 
-const FINAL = "Its name will stand for these blocks and today’s lists. It cannot be undone.";
+const FINAL = "Its name will stand for these blocks and these lists. It cannot be undone.";
+
+const CHANGED = "Nothing was closed, since the fund, token or ABI list changed after you were asked.";
+
+/** @type {(terms: object, signal: AbortSignal) => Promise<Period>} */
+const preview = (terms, signal) => get("console/period", { body: JSON.stringify(terms), signal });
+
+/** @type {(terms: object, shown: Period, page: AbortSignal, remark?: Child) => HTMLElement} */
+const askToClose = (terms, shown, page, remark) =>
+  confirmation(page, {
+    question: `Close ${shown.name}?`,
+    details: [remark, extentOf(shown), `With ${versionsOf(shown)}`, FINAL],
+    label: "Close it for good",
+    async act(signal) {
+      const now = await preview(terms, signal);
+      if (versionsOf(now) !== versionsOf(shown))
+        return askToClose(terms, now, page, h("p", {}, h("strong", {}, CHANGED)));
+      const { funds_version, tokens_version, decoder_version } = shown;
+      const body = JSON.stringify({ ...terms, funds_version, tokens_version, decoder_version });
+      await get("periods", { body, signal });
+      return void go("period", { period: shown.name });
+    },
+  });
 
 /** @type {(page: AbortSignal) => HTMLElement} */
 function closing(page) {
@@ -45,31 +68,16 @@ function closing(page) {
   /** Reads the fields once, so that a wait, a new attempt and the close itself are all of what was submitted. */
   function review() {
     const { at, after } = bound.asked();
-    const body = JSON.stringify({ name: name.value.trim(), at, after });
-    async function close(/** @type {AbortSignal} */ signal) {
-      /** @type {Period} */
-      const closed = await get("periods", { body, signal });
-      go("period", { period: closed.name });
-      return null;
-    }
+    const terms = { name: name.value.trim(), at, after };
     load(outcome, page, async (signal) => {
       if (!at) throw new Error("give the period’s last block or day");
-      /** @type {Period} */
-      const period = await get("console/period", { body, signal });
-      return confirm(
-        `Close ${period.name}?`,
-        "Close it for good",
-        () => load(outcome, page, close),
-        extentOf(period),
-        FINAL,
-      );
+      return askToClose(terms, await preview(terms, signal), page);
     });
   }
 
   const controls = form("controls", review, field("Name", name), ...bound.ends, submitButton("Close the period"));
-  controls.addEventListener("input", () => (cancel(outcome), fill(outcome)));
   const advice = "You are shown its blocks, and asked, before it is closed.";
-  return card("Close a period", h("p", { class: "muted" }, advice), controls, outcome);
+  return card("Close a period", h("p", { class: "muted" }, advice), withdrawOnEdit(controls, outcome), outcome);
 }
 
 /** @type {Page} */

@@ -6,18 +6,42 @@
 import { ApiError } from "./api.js";
 import { h } from "./dom.js";
 
+/** @type {(file: File) => Promise<string>} */
+const base64Of = (file) =>
+  new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result).replace(/^.*,|^data:$/, ""));
+    reader.onerror = () => reject(new ApiError("changed", `choose ${file.name} again`));
+    reader.readAsDataURL(file);
+  });
+
+/**
+ * An input whose files cannot be read is emptied, since a browser takes the same path for no new choice.
+ * @type {(input: HTMLInputElement) => Promise<{ name: string, base64: string }[]>}
+ */
+export async function contentsOf(input) {
+  try {
+    return await Promise.all(
+      [...(input.files ?? [])].map(async (it) => ({ name: it.name, base64: await base64Of(it) })),
+    );
+  } catch (error) {
+    input.value = "";
+    throw error;
+  }
+}
+
 /** @param {string} accept */
 export function filePicker(accept) {
   /** @type {FileSystemFileHandle | undefined} */
   let handle;
-  /** Whether a form waits for the file to be chosen again. */
-  let isAwaited = false;
+  /** @type {HTMLFormElement | null} The form that waits for the file to be chosen again. A later page has another. */
+  let waiting = null;
   const input = h("input", { type: "file", required: true, accept });
 
   input.addEventListener("change", () => {
     handle = undefined;
-    if (isAwaited) input.form?.requestSubmit();
-    isAwaited = false;
+    if (waiting === input.form) waiting?.requestSubmit();
+    waiting = null;
   });
   input.addEventListener("click", async (event) => {
     if (!window.showOpenFilePicker) return;
@@ -54,7 +78,7 @@ export function filePicker(accept) {
     const file = await copy();
     if (file) return file;
     input.value = "";
-    [handle, isAwaited] = [undefined, true];
+    [handle, waiting] = [undefined, input.form];
     input.click();
     throw new ApiError("changed", "this browser needs you to choose it again, and it is then read at once");
   }

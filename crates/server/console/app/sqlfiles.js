@@ -3,6 +3,7 @@
 import { ApiError } from "./api.js";
 import { card, field, fill, h } from "./dom.js";
 import { plural, visible } from "./format.js";
+import { contentsOf } from "./picker.js";
 
 /**
  * How a node has read a table. An export's may lack the columns and the lines.
@@ -24,15 +25,6 @@ const tableName = (/** @type {File} */ { name }) =>
     .replace(/[^a-z0-9]+/g, "_")
     .replace(/^(?![a-z])_?/, "t_");
 
-/** @type {(file: File) => Promise<string>} */
-const base64 = (file) =>
-  new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve(String(reader.result).split(",")[1] ?? "");
-    reader.onerror = () => reject(new ApiError("changed", `choose ${file.name} again`));
-    reader.readAsDataURL(file);
-  });
-
 /** @param {File} file What the user says of it. */
 function tableOptions(file) {
   const [sheet, skipped] = ["The only one", "None"].map((placeholder) => h("input", { type: "text", placeholder }));
@@ -45,14 +37,14 @@ function tableOptions(file) {
     field("Text to ignore", skipped),
     /\.xlsx$/i.test(file.name) && field("Sheet", sheet),
   );
-  const table = async () => ({
-    base64: await base64(file),
+  const table = (/** @type {string} */ base64) => ({
+    base64,
     file_name: file.name,
     sheet: sheet.value || undefined,
     ignore_text: skipped.value || undefined,
     total_row: totals.value || undefined,
   });
-  return { name, element, table };
+  return { name, fileName: file.name, element, table };
 }
 
 /** @type {(tables: TableSummary[] | undefined) => Child} */
@@ -82,7 +74,8 @@ export function sqlFiles(editor) {
   /** @type {ReturnType<typeof tableOptions>[]} */
   let chosen = [];
   own.addEventListener("change", () => {
-    chosen = [...(own.files ?? [])].map(tableOptions);
+    // A corrected file keeps what was said of it.
+    chosen = [...(own.files ?? [])].map((file) => chosen.find((it) => it.fileName === file.name) ?? tableOptions(file));
     fill(names, chosen.length > 0 && `The query can read ${chosen.map(({ name }) => name).join(", ")}.`);
     fill(options, ...chosen.map(({ element }) => element));
   });
@@ -90,9 +83,11 @@ export function sqlFiles(editor) {
   async function tables() {
     /** @type {Map<string, object>} */
     const all = new Map();
-    for (const { name, table } of chosen) {
+    const contents = await contentsOf(own);
+    for (const [nth, { name, fileName, table }] of chosen.entries()) {
+      if (!contents[nth]) throw new ApiError("changed", `choose ${fileName} again`);
       if (all.has(name)) throw new ApiError("invalid", `two files would be the table ${name}`);
-      all.set(name, await table());
+      all.set(name, table(contents[nth].base64));
     }
     return all.size ? Object.fromEntries(all) : undefined;
   }

@@ -54,7 +54,7 @@ export function statementTab(panel, question, page) {
       words: tokenWords,
       tools: !question.every && buttons,
     });
-    element.classList.add("many-amounts");
+    element.classList.add("many-amounts", "fixed-headings");
     const blocks = first > (answer.block ?? 0) ? "No blocks" : `Blocks ${span(first, answer.block ?? 0)}`;
     return bounded(
       answer,

@@ -15,7 +15,7 @@ const POLL_TIMEOUT_MS = 8000;
 const HEADLINES = {
   broken: "The reply did not arrive whole",
   changed: "The file has changed",
-  conflict: "The break is not as it was shown",
+  conflict: "That cannot be done as things stand",
   forbidden: "You do not have access to this",
   gap: "A gap is in the way",
   invalid: "The request was refused",
@@ -44,18 +44,6 @@ export const notice = (tone, headline, ...details) =>
     ...details.map((detail) => (typeof detail === "string" ? h("p", {}, detail) : detail)),
   );
 
-/** @type {(question: string, label: string, act: () => unknown, ...details: Child[]) => HTMLElement} Asks before `act`. */
-export function confirm(question, label, act, ...details) {
-  const buttons = h(
-    "div",
-    { class: "buttons" },
-    button(label, act),
-    button("Cancel", () => asking.remove()),
-  );
-  const asking = notice("warning", question, ...details, buttons);
-  return asking;
-}
-
 /** @type {(message: string) => HTMLElement} */
 export const empty = (message) => h("p", { class: "empty" }, message);
 
@@ -70,6 +58,7 @@ const FIELDS = {
   "--ignore-columns": "“Columns to ignore”",
   "--ignore-text": "“Text to ignore”",
   "--netting": "“A row may net”",
+  "--period": "“Closed period”",
   "--places": "“Decimal places kept”",
   "--prices": "“Prices file”",
   "--sheet": "“Sheet”",
@@ -84,16 +73,26 @@ export const OPTION =
   /\((--[a-z-]+)(?: tokens| base| dmy or mdy| day| transaction| keep| drop| ("[^"]*"(?: or "[^"]*")?))?\)/g;
 
 /** @type {(message: string) => string} */
-const inScreenWords = (message) =>
-  message.replace(/^Failed to deserialize query string: (\w+: )?/, "").replace(OPTION, (whole, option, value) => {
-    const label = FIELDS[/** @type {keyof FIELDS} */ (option)];
-    return label ? `(${value ? `${value.replaceAll("\\$", "$")} ` : ""}under ${label})` : whole;
-  });
+export const inScreenWords = (message) =>
+  message
+    .replace(/^Failed to deserialize query string: (\w+: )?/, "")
+    .replace(/use --so-far, .*?so_far = on/, "choose “Figures so far”")
+    .replace(OPTION, (whole, option, value) => {
+      const label = FIELDS[/** @type {keyof FIELDS} */ (option)];
+      return label ? `(${value ? `${value.replaceAll("\\$", "$")} ` : ""}under ${label})` : whole;
+    });
+
+/** @type {(message: string) => string} A name that was typed on the page keeps its first letter. */
+function asSentence(message) {
+  const typed = [...document.querySelectorAll("input")].map(({ value }) => value.trim());
+  const name = typed.find((name) => name && message.startsWith(`${name} `));
+  return name ? visible(message).replace(/\.?$/, ".") : sentence(message);
+}
 
 /** @type {(error: unknown, ...more: Child[]) => HTMLElement} */
 export function failure(error, ...more) {
   const code = error instanceof ApiError ? error.code : "";
-  const message = sentence(inScreenWords(error instanceof Error ? error.message : String(error)));
+  const message = asSentence(inScreenWords(error instanceof Error ? error.message : String(error)));
   // It has the code of an outage, since programs should try again.
   if (code === "unavailable" && message.startsWith("Another change to "))
     return notice("warning", "Another admin’s change came first", message, ...more);
@@ -129,6 +128,12 @@ const running = new WeakMap();
 
 /** @type {(target: Element) => void} */
 export const cancel = (target) => running.get(target)?.abort();
+
+/** @type {<E extends Element>(controls: E, outcome: Element) => E} A question lapses when its form is edited. */
+export function withdrawOnEdit(controls, outcome) {
+  controls.addEventListener("input", () => (cancel(outcome), fill(outcome)));
+  return controls;
+}
 
 /**
  * Shows in `target` what `work` gives, or why it failed. A later load cancels this one, so a slow answer never

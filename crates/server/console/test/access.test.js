@@ -31,6 +31,7 @@ test("adding a group never replaces one", async () => {
   }
   await page.getByLabel("Group", { exact: true }).fill(" south ");
   await user.press("Save");
+  await user.press("Give these rights");
   await page.getByRole("row", { name: "south" }).waitFor();
   assert.deepEqual(await groups(), { ...GROUPS, south: { role: "analyst", funds: [] } });
 });
@@ -41,7 +42,7 @@ test("a fund that is not registered is saved only once that is confirmed", async
     await funds.fill("known, wide");
     await user.press("Save");
     await user.sees("No fund is named “known, wide”");
-    await user.press("Save all the same");
+    await user.press("Give these rights");
     await page.getByRole("row", { name }).getByText("known, wide").waitFor();
   }
 });
@@ -66,6 +67,7 @@ test("a user is added with a token that works, replaces nobody, and is removed o
   await page.getByRole("alert").getByText("clerk").waitFor();
   await name.fill("junior");
   await user.press("Add");
+  await user.press("Add them");
   const token = await page.getByLabel("Token", { exact: true }).innerText();
   await user.press("Done");
   const row = page.getByRole("row", { name: "junior" });
@@ -92,5 +94,6 @@ test("a change that another admin's came before says so, and not that the cluste
   await funds.fill("known");
   await demo.api("users/clerk/funds", JSON.stringify({ funds: ["wide"] }), "PUT");
   await user.press("Save");
+  await user.press("Give these rights");
   await user.sees("Another admin’s change came first");
 });

@@ -15,9 +15,11 @@ test("a break is saved, explained and approved, once each although replies are l
   writeFileSync(BOOKS, books(8));
   await page.getByLabel("Books file").setInputFiles(BOOKS);
   await page.getByLabel("Unit").selectOption("tokens");
+  await user.press("Reconcile");
   await page.getByLabel("Save in the register").fill("FY 1");
   await loseReply("**/v1/reconcile?*");
-  await user.press("Reconcile");
+  await user.press("Save");
+  await user.press("Save the run");
   await user.press("Try again");
   await user.sees("Added: 1. Reopened: 0. Cleared: 0.");
   assert.equal((await demo.api("registers")).registers[0].runs, 1);
@@ -28,8 +30,8 @@ test("a break is saved, explained and approved, once each although replies are l
   await page.getByLabel("Files").setInputFiles({ name: "a.html", mimeType: "text/html", buffer: Buffer.from("<b>") });
   await loseReply("**/explanation?*");
   await user.press("Explain");
+  await user.press("Record the explanation");
   await user.press("Try again");
-  await user.press("Approve this explanation");
   await user.sees("another person must approve it");
   await user.sees(NOTE);
 
@@ -41,6 +43,7 @@ test("a break is saved, explained and approved, once each although replies are l
   const [file] = await Promise.all([page.waitForEvent("download"), page.getByText("a.html").first().click()]);
   assert.deepEqual([file.suggestedFilename(), readFileSync(await file.path(), "utf8")], ["a.html", "<b>"]);
   await user.press("Approve this explanation");
+  await user.press("Approve it");
   await user.sees(/^bob$/);
   await user.photograph("break");
   /** @type {{ history: BreakStep[] }} */
@@ -68,7 +71,8 @@ test("a period's break is signed off apart from the same break of a later run", 
   await user.sees("The period Year");
   await page.getByLabel("Note").fill("Of the year alone");
   await user.press("Explain anew");
-  await user.sees("Of the year alone");
+  await user.press("Replace the explanation");
+  await user.sees(/^Of the year alone$/);
   assert.equal((await demo.api("breaks/B-1")).state, "approved");
 
   await user.follow("FY 1");

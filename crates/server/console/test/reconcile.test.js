@@ -163,7 +163,7 @@ test("a negative balance is marked and warned of on each tab", async () => {
   await user.sees("through block 100");
   assert.equal(await page.getByText("Negative balances").count(), 0);
   await user.visit(`/fund?wallet=${OTHER}&tab=chart&at=100&token=SOLD`);
-  await user.sees(/Negative balances: 43\./);
+  await user.sees(/Negative points in this chart: 43\./);
 });
 
 test("the funds that a file omits are named", async () => {

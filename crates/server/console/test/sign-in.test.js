@@ -231,12 +231,21 @@ test("an admin changes a group's funds and an analyst's, and signs a person out"
     await page.getByLabel("Funds, one on each line").fill("wide\n");
     await user.photograph("access");
     await user.press("Save");
+    await user.press("Give these rights");
     await page.getByRole("row", { name }).getByText("wide").waitFor();
     assert.deepEqual((await ask(holder)).funds, ["wide"]);
   }
   await demo.run("users", "set", "temp", "--all-funds");
   assert.equal((await ask(token)).funds, null);
+  await user.press("Add a user");
+  await page.getByLabel("User", { exact: true }).fill("ann@firm.example");
+  await user.press("Add");
+  await user.press("Add them");
+  await user.sees(/^ann@firm.example is signed in through the identity provider/);
   await page.getByRole("row", { name: "ann@firm.example" }).getByRole("button").first().click();
+  await user.sees("Sign “ann@firm.example” out?");
+  assert.equal(await isRefused(ann), false);
+  await user.press("Sign them out");
   await until("the session has ended", () => isRefused(ann));
   assert.ok(await signIn("ann"), "the client's secret was kept");
 });

@@ -34,6 +34,10 @@ export async function openBrowser(url) {
     origins,
     close: () => browser.close(),
     visit: (/** @type {string} */ hash) => page.goto(`${url}/#${hash}`),
+    async logIn(/** @type {string} */ token) {
+      await this.visit(`token=${token}`);
+      await page.waitForURL(`${url}/`);
+    },
     sees: (/** @type {string | RegExp} */ text) => page.getByText(text).filter({ visible: true }).first().waitFor(),
     press: (/** @type {string} */ name) => page.getByRole("button", { name, exact: true }).click(),
     follow: (/** @type {string | RegExp} */ name) => page.getByRole("link", { name, exact: true }).first().click(),

@@ -47,7 +47,8 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         "import.js", "links.js", "login.js", "main.js", "map.js", "matching.js", "materiality.js", "movements.js",
         "overview.js", "paging.js", "picker.js", "progress.js", "reconcile.js", "route.js", "sharing.js", "sql.js",
         "sqlfiles.js", "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js",
-        "wallets.js", "intervals.js", "period.js", "periods.js", "warnings.js", "breaks.js"
+        "wallets.js", "intervals.js", "period.js", "periods.js", "warnings.js", "breaks.js", "confirmation.js",
+        "saving.js", "signoff.js"
     );
     let mut router = OpenApiRouter::new()
         .routes(routes!(chain))
