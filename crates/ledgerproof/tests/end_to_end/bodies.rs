@@ -182,6 +182,7 @@ async fn no_route_makes_more_of_a_body_than_its_sender_may_hold() -> Result<()> 
     let nearly_fitting = "{".repeat(135 * MIB / 640);
     // An upload that never ends is charged for its lines, and leaves its sender 130 MiB.
     // Of two requests that do not fit together, the one that asks last is refused. That may be the upload.
+    let mut refusals = 0;
     let _unfinished = loop {
         let mut begun = Begun::new(&world, "POST /v1/funds", token, &format!("Content-Length: {}", 20 * MIB)).await?;
         begun.0.write_all(&vec![b'\n'; 9_000_000]).await?;
@@ -190,6 +191,8 @@ async fn no_route_makes_more_of_a_body_than_its_sender_may_hold() -> Result<()> 
             status = begun.status() => assert_eq!(status?, 503, "the upload has ended"),
             charged = charged => break charged.map(|()| begun)?,
         }
+        refusals += 1;
+        assert!(refusals < 4, "the upload is refused every time");
     };
     for (call, takes) in routes() {
         let Much(_, bodies) = takes else { continue };

@@ -212,3 +212,22 @@ async fn no_text_can_reorder_a_page() -> Result<()> {
     assert!(!page.contains('\u{202e}') && page.matches(r"US\u{202e}CD").count() == 2, "{page}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_package_says_if_one_of_a_sign_offs_two_people_made_the_others_token() -> Result<()> {
+    let (world, [ann, bob, _]) = firm().await?;
+    let admin = Desk::of_admin(&world.turn.site.dir, &world.cluster.manifest);
+    ann.save("--period Q1 --save year", &BOOKS[1..]).await?;
+    for (id, explainer, approver, is_warned) in [
+        ("B-1", &ann, &bob, false),
+        ("B-2", &admin, &bob, true),
+        ("B-2", &ann, &admin, true),
+        ("B-2", &bob, &ann, false),
+    ] {
+        explainer.run(0, &format!("breaks explain {id} --note Late")).await?;
+        approver.run(0, &format!("breaks approve {id}")).await?;
+        let [said, files] = certify(&ann, "Oak --period Q1").await?;
+        assert_eq!([&said, &files].map(|it| it.contains("One of the two made the other")), [is_warned; 2], "{said}");
+    }
+    Ok(())
+}

@@ -1,0 +1,31 @@
+// A sign-off takes two people, whatever one person is called.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { BOOKS, books, demo } from "./known.js";
+import { AUDIENCE, CLIENT, startProvider } from "./provider.js";
+
+const firm = await startProvider(`${demo.url}/`);
+after(firm.stop);
+
+/** @type {(sub: string, email?: string) => string} */
+function tokenOf(sub, email) {
+  const iat = Math.floor(Date.now() / 1000);
+  const person = { sub, email, email_verified: true, groups: ["audit"] };
+  return firm.signed({ iss: firm.issuer, aud: AUDIENCE, iat, exp: iat + 3600, ...person });
+}
+
+test("nobody approves their own explanation with a token that lacks their address, or has a new one", async () => {
+  const groups = { audit: { role: "analyst", funds: null } };
+  const settings = { issuer: firm.issuer, ...CLIENT, audience: AUDIENCE, groups };
+  await demo.api("sign-in", JSON.stringify(settings), "PUT");
+  writeFileSync(BOOKS, books(8));
+  await assert.rejects(demo.run("reconcile", BOOKS, "--unit=tokens", "--at=121", "--save=year"), { code: 1 });
+  await demo.run("breaks", "explain", "B-1", "--note=In transit", "--token", tokenOf("7", "ann@firm.example"));
+
+  const approve = (/** @type {string} */ token) => demo.run("breaks", "approve", "B-1", "--token", token);
+  for (const token of [tokenOf("7"), tokenOf("7", "ann.new@firm.example"), tokenOf("8", "ANN@firm.example")])
+    await assert.rejects(approve(token), /another person must approve/);
+  assert.match((await approve(tokenOf("9", "bob@firm.example"))).stdout, /approved/);
+});
