@@ -31,3 +31,4 @@ So the *question* waits for the permit, and only work that has begun goes on.
 - The locator's merges reserve nothing from the jobs' memory.
 - Legs that wait for a run are bounded by their makers, who wait for room first. An offer is never refused, since the tip must not wait.
 - The first round of a read, up to 8 MiB from each holder, comes before any permit.
+- A holder limits each reply of a scan, but reserves nothing for all of them together.

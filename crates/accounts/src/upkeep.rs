@@ -344,3 +344,15 @@ fn busiest_account_bytes(shards: &[u64]) -> u64 {
         _ => shards.iter().max().zip(shards.iter().min()).map_or(0, |(most, least)| most - least),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn known_issue_a_merge_is_planned_whose_busiest_shard_exceeds_a_small_workers_memory() {
+        let bytes = busiest_account_bytes(&[16 << 20, 16 << 20, 900 << 20]);
+        assert!(bytes <= MOST_ACCOUNT_BYTES);
+        assert!(MERGE_GROWTH * bytes as usize > JobMemory::of_workers(2).bytes());
+    }
+}
