@@ -95,7 +95,7 @@ MATERIALITY = record(
     policy=record(POLICY | {"prices_sha256": HASH, "exclude_sha256": HASH}),
     totals=array(record(count=NUMBER, without_price=NUMBER, net_value=money, gross_value=money, **{"class": CLASS})),
 )
-NAMED_WALLETS = record({"summed": mark, "without_wallet": positive}, funds=array(STRING))
+NAMED_WALLETS = record({"summed": mark, "without_wallet": positive, "other_funds": positive}, funds=array(STRING))
 COMPARISON: dict[str, Form] = {"omitted_funds": NUMBER, "materiality": MATERIALITY, "named_wallets": NAMED_WALLETS}
 NAMED = ITEM | {"symbol": STRING, "decimals": below(256), "wallet": ADDRESS, "negative": mark}
 SIDES = {"fund": STRING, "token": ADDRESS, "books": AMOUNT, "chain": AMOUNT, "difference": AMOUNT}
@@ -191,6 +191,7 @@ PARTS = {
             "coin_logs": ADDRESS,
             "comparison_version": NUMBER,
             "negative_balances": positive,
+            "judges_wallets": mark,
             "shared_wallets": array(record(wallet=ADDRESS, funds=array(STRING), other_funds=NUMBER)),
         },
         funds_version=NUMBER,
@@ -204,7 +205,7 @@ PARTS = {
 }
 FILE = record(
     PARTS | {"finality": record(ethereum=record(quorum=below(256), signature=SIGNATURE))},
-    format=text("ledgerproof-evidence-v[1234]"),
+    format=text("ledgerproof-evidence-v[1-5]"),
     chain_id=unsigned(64),
     chain_key=HASH,
     cluster_key=HASH,
@@ -229,8 +230,16 @@ def needs_v4(report: Json) -> bool:
     return has_member or report.get("comparison_version", 2) != 2 or names_wallets
 
 
+def needs_v5(report: Json) -> bool:
+    """Whether it has a member that the fourth format lacks."""
+    has_others = any("other_funds" in answer.get("named_wallets", {}) for answer in report.get("answer", {}).values())
+    return "judges_wallets" in report or report.get("comparison_version", 3) > 3 or has_others
+
+
 def needed_format(document: Json) -> str:
     """The first that has all of its members."""
+    if needs_v5(document.get("report", {})):
+        return "v5"
     if needs_v4(document.get("report", {})):
         return "v4"
     of_v3 = {"report": {"comparison_version", "omits_ether_logs"}, "package": {"from_block", "after_ms"}}

@@ -54,10 +54,13 @@ def key(row: Json) -> tuple[str, str, str | None, str | None]:
 
 
 def check_negative(report: Json, block: int) -> None:
-    """A file that counts negative balances marks just those rows. One that does not marks none."""
-    rows, stated = judged_rows(report, block), report.get("negative_balances", 0)
-    has_marks = stated > 0 or report.get("comparison_version") == 3
-    are_right = all(is_marked == (is_negative and has_marks) for is_negative, is_marked in rows)
-    require(are_right, "the rows that are marked as negative are not those with a negative balance")
-    marked, has_all_rows = sum(is_marked for _, is_marked in rows), report["answer"].keys() & {"holdings", "statement"}
-    require(stated == marked if has_all_rows else stated >= marked, "negative_balances is not the count of its rows")
+    """A file that counts negative balances marks those rows, and no others unless it judges wallets."""
+    ((kind, answer),) = report["answer"].items()
+    rows, stated, by_wallets = judged_rows(report, block), report.get("negative_balances", 0), "judges_wallets" in report
+    has_marks = stated > 0 or report.get("comparison_version", 1) >= 3
+    for row, (is_negative, is_marked) in zip(answer["rows"], rows, strict=False):
+        is_right = is_marked == (is_negative and has_marks) or (is_marked and by_wallets and "wallet" not in row)
+        require(is_right, "the rows that are marked as negative are not those with a negative balance")
+    marked, has_all_rows = sum(is_marked for _, is_marked in rows), kind in ("holdings", "statement") and not by_wallets
+    fits = stated == marked if has_all_rows else stated >= max(marked, by_wallets)
+    require(fits, "negative_balances is not the count of its rows")

@@ -50,10 +50,10 @@ def check_comparison_version(version: int | None, answer: Json) -> None:
         nets = "netting" in answer.get("terms", {}) or "netted" in answer.get("counts", {})
         fits = not nets and all(row.keys().isdisjoint(["without_hash", "negative_rows"]) for row in answer["rows"])
     else:
-        fits = version in (2, 3) and ("materiality" in answer or "terms" in answer)
-    fits &= version == 3 or "named_wallets" not in answer or answer.keys().isdisjoint(["materiality", "terms"])
+        fits = version in (2, 3, 4) and ("materiality" in answer or "terms" in answer)
+    fits &= version in (3, 4) or "named_wallets" not in answer or answer.keys().isdisjoint(["materiality", "terms"])
     require(fits, "the answer's members are not those of its comparison_version")
-    if version == 3 and "netted" in answer.get("counts", {}):
+    if version in (3, 4) and "netted" in answer.get("counts", {}):
         require(answer["terms"].get("netting") == "day", "a row is a day's net amount, which the user did not allow")
 
 
@@ -181,5 +181,6 @@ def doubts(answer: Json) -> dict[str, int]:
         "rows that match as a day's net amount": matches.get("netted", 0),
         "funds whose wallets were added up": len(named["funds"]) if "summed" in named else 0,
         "rows that name no wallet, and were compared with their fund's sum": named.get("without_wallet", 0),
+        "funds whose rows name no wallet, and were compared by their sums": named.get("other_funds", 0),
     }
     return counts | (set_aside(answer["materiality"]) if "materiality" in answer else {})

@@ -35,7 +35,7 @@ def check_report(report: Json, block: int) -> None:
     if kind == "transactions":
         require(rises(answer["decimals"], "token"), "a token's decimals are repeated or out of order")
         check_transactions(answer, funds)
-        check_wallets_of_transactions(answer, funds, has_marks=report.get("comparison_version") == 3)
+        check_wallets_of_transactions(answer, funds, report.get("comparison_version", 1))
     elif kind == "reconciliation":
         check_wallets_of_balances(answer, funds, block)
         require(rises(answer["books"], "fund", "token", "token_id", "wallet"), "the books are out of order")

@@ -40,8 +40,14 @@ def of_transactions(answer: Json, report: Json) -> dict[str, int]:
 
 def superseded(answer: Json, report: Json) -> dict[str, int]:
     """The file does not say how its books were read, so all is counted that a rule could have let pass."""
-    if report.get("comparison_version") == 3:
+    if report.get("comparison_version", 1) >= 4:
         return {}
+    what = "sums of wallets' rows that passed as rounding (by a rule of 0.7.0, since corrected: reconcile again)"
+    summed = {what: sum("summed_rows" in row for row in answer["rows"])}
+    return summed if report.get("comparison_version") == 3 else of_earlier_rules(answer, report) | summed
+
+
+def of_earlier_rules(answer: Json, report: Json) -> dict[str, int]:
     classes = [row.get("class") for row in answer["rows"]]
     if "comparison_version" in report:
         guessed = 0 if "netting" in answer.get("terms", {}) else answer.get("counts", {}).get("netted", 0)

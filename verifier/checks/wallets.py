@@ -24,7 +24,8 @@ def by_wallet(answer: Json) -> set[str]:
 def check_named(answer: Json, funds: list[Json], without_wallet: int) -> None:
     if (named := answer.get("named_wallets")) is not None:
         names = named["funds"]
-        are_certified = bool(names) and set(names) <= {fund["name"] for fund in funds}
+        is_counted = 0 < len(names) + named.get("other_funds", 0) <= len(funds)
+        are_certified = is_counted and set(names) <= {fund["name"] for fund in funds}
         fits = are_certified and all(a < b for a, b in pairwise(names))
         require(fits and named.get("without_wallet", 0) == without_wallet, "named_wallets does not fit the books")
 
@@ -45,7 +46,7 @@ def check_wallets_of_balances(answer: Json, funds: list[Json], block: int) -> No
         require(all(it["amount"] == "0" for it in others), "books that are named by their digest list an amount")
 
 
-def check_wallets_of_transactions(answer: Json, funds: list[Json], has_marks: bool) -> None:
+def check_wallets_of_transactions(answer: Json, funds: list[Json], version: int) -> None:
     terms, apart = answer["terms"], by_wallet(answer)
     owned = owned_in(funds, terms["from_block"] - 1, terms["to_block"])
 
@@ -62,7 +63,8 @@ def check_wallets_of_transactions(answer: Json, funds: list[Json], has_marks: bo
     for bridge in answer["bridges"]:
         name, wallet = bridge["fund"], bridge.get("wallet", "")
         is_exempt = wallet == ZERO_ADDRESS if wallet else (name, ZERO_ADDRESS) in owned
-        negative = has_marks and not is_exempt and min(int(bridge["opening"]), int(bridge["chain"])) < 0
+        negative = version >= 3 and not is_exempt and min(int(bridge["opening"]), int(bridge["chain"])) < 0
+        negative |= version >= 4 and not wallet and "negative" in bridge
         require(fits(name, wallet) and ("negative" in bridge) == negative, "a bridge's wallet or mark is false")
         marks[account(bridge)] = negative, bool(wallet) and (name, wallet) not in owned
     are_marked = all(("negative" in row, "wallet_not_owned" in row) == marks[account(row)] for row in answer["rows"])

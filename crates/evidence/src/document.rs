@@ -23,6 +23,9 @@ pub(crate) enum Format {
     /// Of one with a member that the third lacks.
     #[serde(rename = "ledgerproof-evidence-v4")]
     V4,
+    /// Of one with a member that the fourth lacks.
+    #[serde(rename = "ledgerproof-evidence-v5")]
+    V5,
 }
 
 /// What a file says, whether or not it is true.
@@ -249,7 +252,9 @@ impl Document {
 
     /// The first format that has all of its members.
     pub(crate) fn needed_format(&self) -> Format {
-        if self.report.as_ref().is_some_and(Report::needs_v4) {
+        if self.report.as_ref().is_some_and(Report::needs_v5) {
+            Format::V5
+        } else if self.report.as_ref().is_some_and(Report::needs_v4) {
             Format::V4
         } else if self.report.as_ref().is_some_and(Report::needs_v3)
             || self.extension.is_some()

@@ -272,6 +272,7 @@ fn rest_of_report(report: &Report) -> Value {
         comparison_version,
         undecoded,
         negative_balances,
+        judges_wallets,
         shared_wallets: _,
         row_count,
         rows_hash,
@@ -325,7 +326,7 @@ fn rest_of_report(report: &Report) -> Value {
         "counts_items": counts_items, "comparison_version": comparison_version, "answer": answer, "policy": policy,
         "omits_ether_logs": omits_ether_logs.then_some(true), "funds with no wallet": without_wallets,
         "negative_balances": negative_balances, "coin_logs": coin_logs, "named_wallets": report.answer.named_wallets(),
-        "compared_value": report.answer.materiality().map(|it| &it.compared_value),
+        "judges_wallets": judges_wallets.then_some(true), "compared_value": report.answer.materiality().map(|it| &it.compared_value),
     })
 }
 

@@ -57,7 +57,7 @@ pub struct Replayed {
     pub events: u64,
     /// Standard token events that name the report's wallets and are in no balance or counted by a guess, once for each fund.
     pub unexplained: u64,
-    /// Among those that a reconciliation compared. A certificate up to 0.6.0 does not count them.
+    /// Among those that it has or compared. A certificate up to 0.6.0 does not count them, nor one of 0.7.0 those that a sum hides.
     pub negative_balances: u64,
     /// Whether the endpoint is Ethereum's, and parent hashes lead from its finalized block to the certified one.
     pub is_finalized: bool,

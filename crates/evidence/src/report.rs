@@ -45,6 +45,9 @@ pub struct Report {
     /// How many rows are marked `negative`, and in a reconciliation how many balances. Absent if none, and up to 0.6.0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub negative_balances: Option<u64>,
+    /// Whether that count and the marks also go by each wallet's balance, which a fund's sum may hide. Up to 0.7.0 they did not.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub judges_wallets: bool,
     /// In order of wallet. Absent for a lone wallet, and from the certificates of 0.4.0 and earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_wallets: Option<Vec<SharedWallet>>,
@@ -357,6 +360,7 @@ impl Report {
             comparison_version: answer.is_classed_or_matched().then_some(Version::default() as u64),
             undecoded,
             negative_balances: None,
+            judges_wallets: false,
             shared_wallets,
             row_count,
             rows_hash,
@@ -387,6 +391,13 @@ impl Report {
             || self.answer.named_wallets().is_some()
     }
 
+    /// Whether it has a member that the fourth format lacks.
+    pub(crate) fn needs_v5(&self) -> bool {
+        self.judges_wallets
+            || self.compared_under() >= Version::V4
+            || self.answer.named_wallets().is_some_and(|named| named.other_funds > 0)
+    }
+
     /// The address whose logs it leaves out, as those of the native coin.
     pub(crate) fn omitted_logs(&self) -> Option<Address> {
         self.omits_ether_logs.then(|| self.coin_logs.unwrap_or(corvid::token::ETHER_LOGS))
@@ -396,7 +407,8 @@ impl Report {
         match self.comparison_version {
             None => Version::V1,
             Some(2) => Version::V2,
-            Some(_) => Version::V3,
+            Some(3) => Version::V3,
+            Some(_) => Version::V4,
         }
     }
 
@@ -413,7 +425,7 @@ impl Report {
             None => !nets && !self.answer.differences().any(is_later),
         };
         let fits_third = match self.compared_under() {
-            Version::V3 => self.negative_balances.is_some() || !self.negative_rows(block).contains(&true),
+            Version::V3 | Version::V4 => self.negative_balances.is_some() || !self.negative_rows(block).contains(&true),
             _ => !self.answer.is_classed_or_matched() || self.answer.named_wallets().is_none(),
         };
         require!(fits && fits_third, "the answer's members are not those of its comparison_version");

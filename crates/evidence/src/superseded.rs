@@ -1,4 +1,4 @@
-//! Finds what a certificate of 0.5.0 or 0.6.0 let pass by a rule that has been corrected since.
+//! Finds what a certificate of an earlier release let pass by a rule that has been corrected since.
 //!
 //! Such a file does not say how its books were read. So all is counted that a rule could have let pass.
 
@@ -13,11 +13,19 @@ use reconciliation::{Class, Version};
 type Doubt = (u64, &'static str, &'static str);
 
 pub fn doubts(report: &Report) -> Vec<Doubt> {
-    match report.compared_under() {
+    let own = match report.compared_under() {
         Version::V1 => of_first_rules(report),
         Version::V2 => of_second_rules(report),
         Version::V3 => Vec::new(),
-    }
+        Version::V4 => return Vec::new(),
+    };
+    let summed = report.answer.differences().filter(|it| it.1.summed_rows.is_some());
+    let summed = (
+        summed.count() as u64,
+        "Sums of wallets' rows that passed as rounding by a rule of 0.7.0 and earlier, since corrected",
+        "It let any row, even one of zero, widen the tolerance. Reconcile the books again",
+    );
+    own.into_iter().chain([summed]).collect()
 }
 
 fn of_second_rules(report: &Report) -> Vec<Doubt> {

@@ -1,6 +1,6 @@
 //! Recomputes reports from raw events, straight from the definitions in `docs/internals/certificate-format.md`.
 
-use crate::books::{self, replay::Held, replay::Key};
+use crate::books::{self, replay::Held, replay::Impossible, replay::Key};
 use crate::rejection::{Rejection, require};
 use crate::transactions::replay::{self, Calendar, Dated, Movements, Wanted};
 use crate::{Amount, Answer, Fund, Line, Report, Wallet};
@@ -23,6 +23,7 @@ type FundId = (usize, usize);
 /// One fund's holds on one wallet.
 struct Holds {
     fund: FundId,
+    wallet: Address,
     holds: Vec<Wallet>,
     /// The wallet, if the fund's are compared one by one.
     apart: Option<Address>,
@@ -48,6 +49,8 @@ struct Asked {
     omitted_logs: Option<Address>,
     first: Option<Height>,
     last: Height,
+    /// The block of the opening balances, for a statement or for transactions.
+    before: Option<Height>,
     /// For transactions: the movements that they are matched with, and the last block of those.
     matched: Option<(Wanted, Height)>,
 }
@@ -137,8 +140,8 @@ pub struct Tally(HashMap<FundId, Sums>, Dated, HashMap<Address, Height>);
 #[derive(Default)]
 struct Sums {
     balances: HashMap<Asset, Amount>,
-    /// Of a fund that is compared by wallet.
-    of_wallets: HashMap<(Asset, Address), Amount>,
+    /// The opening and the closing balances of the wallets that are owned then.
+    of_wallets: [HashMap<(Asset, Address), Amount>; 2],
     lines: HashMap<Asset, Line>,
     movements: Movements,
     /// Standard token events that name the fund's wallets, and that no rule counts.
@@ -162,7 +165,7 @@ impl Rules {
                 let mut changes: Vec<_> =
                     holds.iter().flat_map(|it| [Some(it.from_block), it.to_block]).flatten().collect();
                 let apart = report.is_by_wallet(listed).then_some(wallet);
-                let holds = Holds { fund: (self.reports.len(), fund), holds, apart, changes: Vec::new() };
+                let holds = Holds { fund: (self.reports.len(), fund), wallet, holds, apart, changes: Vec::new() };
                 changes.sort_unstable();
                 changes.dedup();
                 changes.retain(|&at| period.contains(&at) && holds.owns(at) != holds.owns(at - 1));
@@ -177,7 +180,8 @@ impl Rules {
             (Wanted::by(it), it.until_block)
         });
         let (counts_items, omitted_logs) = (report.counts_items, report.omitted_logs());
-        self.reports.push(Asked { tokens, counts_items, omitted_logs, first, last, matched });
+        let before = first.or(transactions.map(|it| it.terms.from_block)).and_then(|first| first.checked_sub(1));
+        self.reports.push(Asked { tokens, counts_items, omitted_logs, first, last, before, matched });
     }
 
     pub fn note_block(&self, block: Height, time: Millis, tally: &mut Tally) {
@@ -239,6 +243,11 @@ impl Rules {
                 let Some((asset, amount)) = asked.read(transfer).filter(|_| block <= until) else { continue };
                 let change = BigInt::from_bytes_be(sign, amount);
                 let sums = tally.0.entry(holds.fund).or_default();
+                for (end, balances) in [asked.before, Some(last)].into_iter().zip(&mut sums.of_wallets) {
+                    if end.is_some_and(|end| block <= end && holds.owns(end)) {
+                        add_to(balances, (asset, holds.wallet), &change);
+                    }
+                }
                 let is_internal =
                     || other_side.iter().any(|it| (it.fund, it.apart) == (holds.fund, holds.apart) && it.owns(block));
                 if let Some((wanted, _)) = &asked.matched {
@@ -269,9 +278,6 @@ impl Rules {
                 }
                 let Some(first) = first else {
                     if block <= last && holds.owns(last) {
-                        if let Some(wallet) = holds.apart {
-                            sums.of_wallets.entry((asset, wallet)).or_default().0 += &change;
-                        }
                         sums.balances.entry(asset).or_default().0 += change;
                     }
                     continue;
@@ -299,6 +305,15 @@ impl Rules {
     }
 }
 
+/// Most of a wallet's balances come back to zero, and then take no room.
+fn add_to(balances: &mut HashMap<(Asset, Address), Amount>, key: (Asset, Address), change: &BigInt) {
+    let balance = balances.entry(key).or_default();
+    balance.0 += change;
+    if balance.is_zero() {
+        balances.remove(&key);
+    }
+}
+
 /// One fund's rows by token, each as the text of its figures.
 type Figures = BTreeMap<Key, String>;
 
@@ -309,7 +324,9 @@ impl Sums {
         other.erc_721.into_iter().for_each(|(token, more)| *self.erc_721.entry(token).or_default() += more);
         self.movements.add(other.movements);
         other.balances.into_iter().for_each(|(asset, more)| self.balances.entry(asset).or_default().0 += more.0);
-        other.of_wallets.into_iter().for_each(|(key, more)| self.of_wallets.entry(key).or_default().0 += more.0);
+        for (balances, others) in self.of_wallets.iter_mut().zip(other.of_wallets) {
+            others.into_iter().for_each(|(key, more)| add_to(balances, key, &more.0));
+        }
         for (asset, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
                 self.lines.entry(asset).or_default();
@@ -321,12 +338,21 @@ impl Sums {
         }
     }
 
+    /// The assets in which a wallet other than the zero address opens or closes below zero.
+    fn overdrawn(&self) -> HashSet<Asset> {
+        let negative =
+            self.of_wallets.iter().flatten().filter(|(key, it)| it.0.sign() == Sign::Minus && !key.1.is_zero());
+        negative.map(|(key, _)| key.0).collect()
+    }
+
     fn into_held<'a>(self, report: &Report, fund: &'a Fund, last: Height) -> (&'a Fund, Held<'a>, Movements) {
+        let (overdrawn, [_, closing]) = (self.overdrawn(), self.of_wallets);
         let held = Held {
             fund: name_of(fund),
             may_be_negative: fund.wallets.iter().any(|hold| hold.wallet.is_zero() && hold.covers(last)),
             sums: self.balances,
-            wallets: report.is_by_wallet(fund).then_some(self.of_wallets),
+            wallets: report.is_by_wallet(fund).then_some(closing),
+            overdrawn,
         };
         (fund, held, self.movements)
     }
@@ -337,7 +363,7 @@ impl Tally {
     pub fn size(&self) -> usize {
         let of_fund = |it: &Sums| {
             it.balances.len()
-                + it.of_wallets.len()
+                + it.of_wallets.iter().map(HashMap::len).sum::<usize>()
                 + it.lines.len()
                 + it.erc_721.len()
                 + it.movements.transfers.len()
@@ -356,7 +382,7 @@ impl Tally {
     /// Compares the `nth` report with its sums, which must be of all blocks through its bound, and forgets them.
     ///
     /// Gives the number of standard token events that name its wallets, and are in no balance or counted by a guess. 0.5.0
-    /// did not count the latter, so a report need not. Also gives the number of a reconciliation's negative balances.
+    /// did not count the latter, so a report need not. Also gives the number of its negative balances.
     pub fn check(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<(u64, u64), Rejection> {
         let sums = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund)));
         let uses_both = |token| self.2.get(token).is_some_and(|&first| first <= rules.reports[nth].last);
@@ -374,10 +400,16 @@ impl Tally {
     }
 
     fn check_rows(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<u64, Rejection> {
-        let sums = (0..).map(|fund| self.0.remove(&(nth, fund)).unwrap_or_default());
+        let last = rules.reports[nth].last;
+        let sums = Vec::from_iter((0..report.funds.len()).map(|fund| self.0.remove(&(nth, fund)).unwrap_or_default()));
+        let overdrawn = Vec::from_iter(sums.iter().map(Sums::overdrawn));
         let mut funds = report.funds.iter().zip(sums);
-        let held = |(fund, sums)| Sums::into_held(sums, report, fund, rules.reports[nth].last);
-        let negative = match &report.answer {
+        let held = |(fund, sums)| Sums::into_held(sums, report, fund, last);
+        let in_rows = || {
+            let hidden = report.check_overdrawn(last, &overdrawn)?;
+            Ok::<_, Rejection>(Impossible { shown: report.count_shown_negative(last), hidden })
+        };
+        let Impossible { shown, hidden } = match &report.answer {
             Answer::Holdings { rows } => {
                 funds.try_for_each(|(fund, sums)| {
                     let held = sums.balances.iter().filter(|it| !it.1.is_zero());
@@ -385,7 +417,7 @@ impl Tally {
                     let said = rows.iter().map(|row| ((row.asset(), None), row.amount.to_string()));
                     compare(name_of(fund), said.collect(), held.collect())
                 })?;
-                return Ok(0);
+                in_rows()?
             }
             Answer::Statement { rows, .. } => {
                 funds.try_for_each(|(fund, sums)| {
@@ -395,19 +427,21 @@ impl Tally {
                     let said = rows.iter().map(|row| ((row.asset(), None), figures(row)));
                     compare(name_of(fund), said.collect(), lines.collect())
                 })?;
-                return Ok(0);
+                in_rows()?
             }
             Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
-                books::replay::check(funds.map(|it| held(it).1), rows, *matched, books, *books_hash)?
+                let found = books::replay::check(funds.map(|it| held(it).1), rows, *matched, books, *books_hash)?;
+                report.check_overdrawn(last, &overdrawn).map(|_| found)?
             }
             Answer::Transactions(said) => {
                 replay::check((said, report.compared_under()), funds.map(held), (&rules.calendar, &self.1))?
             }
         };
         let is_counted = report.compared_under() >= Version::V3 || report.answer.named_wallets().is_some();
+        let negative = shown + if report.goes_by_wallets() { hidden } else { 0 };
         let said = report.negative_balances.unwrap_or(if is_counted { 0 } else { negative });
         require!(said == negative, "the certificate counts {said} negative balances, and the chain gives {negative}");
-        Ok(negative)
+        Ok(shown + hidden)
     }
 }
 

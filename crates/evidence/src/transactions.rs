@@ -70,7 +70,7 @@ impl Transactions {
         }
         let bridged: usize = self.by_bridge().map(|it| it.1.len()).sum();
         require!(bridged == self.rows.len(), "a break is out of order, or in no bridge");
-        wallets::check_transactions(self, funds, version >= Version::V3)?;
+        wallets::check_transactions(self, funds, version)?;
         require!(
             version < Version::V3 || self.counts.netted == 0 || self.terms.netting == Some(Netting::Day),
             "a row matches as a day's net amount, and the user did not allow that"

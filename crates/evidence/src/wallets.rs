@@ -4,8 +4,8 @@ use crate::rejection::{Rejection, require};
 use crate::{BookEntry, Break, BreakKind, Fund, Transactions, Wallet};
 use corvid::{Address, Height};
 use foldhash::HashSet;
-use reconciliation::NamedWallets;
 use reconciliation::transactions::is_impossible;
+use reconciliation::{NamedWallets, Version};
 
 /// Each fund's name with each wallet that it has such a hold on.
 fn owned(funds: &[Fund], counts: impl Fn(&Wallet) -> bool) -> HashSet<(&str, Address)> {
@@ -16,7 +16,7 @@ fn owned(funds: &[Fund], counts: impl Fn(&Wallet) -> bool) -> HashSet<(&str, Add
 fn check_named(named: &NamedWallets, funds: &[Fund], without_wallet: usize) -> Result<(), Rejection> {
     let is_certified = |name: &String| funds.binary_search_by_key(&Some(name), |it| it.name.as_ref()).is_ok();
     require!(
-        !named.funds.is_empty()
+        (1..=funds.len() as u64).contains(&(named.funds.len() as u64 + named.other_funds))
             && named.funds.is_sorted_by(|a, b| a < b)
             && named.funds.iter().all(is_certified)
             && named.without_wallet == without_wallet as u64,
@@ -49,8 +49,8 @@ pub fn check_balances(
     named.map_or(Ok(()), |named| check_named(named, funds, without_wallet))
 }
 
-/// Also checks the marks of its rows, which only a certificate that `has_marks` may have.
-pub fn check_transactions(said: &Transactions, funds: &[Fund], has_marks: bool) -> Result<(), Rejection> {
+/// Also checks the marks of its rows, which came with the third `version`. From the fourth on, a fund's may be due to one wallet.
+pub fn check_transactions(said: &Transactions, funds: &[Fund], version: Version) -> Result<(), Rejection> {
     let (owned, named) = (owned(funds, |it| said.terms.meets(it.from_block, it.to_block)), said.named_wallets.as_ref());
     // Among sums, only the rows of a wallet that the fund does not own keep its name.
     let is_sound = |fund: &str, wallet: Option<Address>| match wallet {
@@ -64,7 +64,9 @@ pub fn check_transactions(said: &Transactions, funds: &[Fund], has_marks: bool) 
     for (bridge, rows) in said.by_bridge() {
         require!(is_sound(&bridge.fund, bridge.wallet), "a bridge's wallet does not fit named_wallets");
         let owns = |wallet| owned.contains(&(&*bridge.fund, wallet));
-        let negative = has_marks && is_impossible([&bridge.opening, &bridge.chain], bridge.wallet, &owns);
+        let is_attested = version >= Version::V4 && bridge.wallet.is_none() && bridge.negative;
+        let is_shown = version >= Version::V3 && is_impossible([&bridge.opening, &bridge.chain], bridge.wallet, &owns);
+        let negative = is_shown || is_attested;
         let marks = (negative, bridge.wallet.is_some_and(|it| !owns(it)));
         require!(
             bridge.negative == negative && rows.iter().all(|row| (row.negative, row.wallet_not_owned) == marks),

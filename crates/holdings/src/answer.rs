@@ -20,7 +20,7 @@ pub struct Label {
     pub rule: Option<TokenRule>,
     #[serde(flatten)]
     pub marks: Marks,
-    /// The row has a balance below zero, and not the zero address's. So events are missing or misread.
+    /// The row has a balance below zero, or one of its wallets has, and not the zero address. So events are missing or misread.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub negative: bool,
 }
@@ -45,7 +45,7 @@ impl Marks {
 pub struct Warnings {
     pub undecoded: Undecoded,
     pub unexplained: Unexplained,
-    /// How many rows are marked `negative`. A reconciliation also counts the balances that have no break.
+    /// How many rows are marked `negative`, and how many would be if they were shown: a sum of zero, or one with no break.
     pub negative_balances: u64,
 }
 

@@ -1,10 +1,10 @@
 //! Applies the user's policy to the differences between books and the chain.
 
-use crate::{Amount, AsOf, Books, BreakKind, HoldingsError, Reconciliation, unbounded};
+use crate::{Amount, AsOf, Books, Break, BreakKind, Holdings, HoldingsError, Reconciliation, unbounded};
 use admission::Account;
-use corvid::Asset;
+use corvid::{Address, Asset};
 use foldhash::HashMap;
-use reconciliation::{Assessed, Materiality, Valuation, Worth};
+use reconciliation::{Assessed, Materiality, Parts, Rounding, Valuation, Worth};
 
 /// What a price and a value add to a break, with their JSON.
 const VALUE_BYTES: usize = 256;
@@ -13,7 +13,7 @@ impl Reconciliation {
     /// Classes and totals the differences that were found between `books` and the chain.
     pub async fn assess(
         &mut self,
-        (as_of, books): (&AsOf, &Books),
+        (holdings, as_of, books): (&Holdings, &AsOf, &Books),
         valuation: &Valuation,
         memory: &Account,
     ) -> Result<(), HoldingsError> {
@@ -27,12 +27,21 @@ impl Reconciliation {
             for row in rows {
                 tokio::task::consume_budget().await;
                 let is_qualitative = row.kind == BreakKind::WalletNotOwned || row.label.negative;
-                // A row of zero is taken to have lost an amount with the balance's sign.
-                let is_negative = |part: Amount| if part.is_zero() { row.chain } else { part }.is_negative();
-                let rows = (!is_qualitative).then(|| match row.wallet {
-                    Some(_) => [is_negative(row.books)].into_iter().collect(),
-                    None => books.parts_of(row.asset(), &holds, as_of.block).map(is_negative).collect(),
-                });
+                let rounding = valuation.policy.rounding(row.label.decimals, valuation.version);
+                let rows = match row.wallet {
+                    _ if is_qualitative => None,
+                    Some(_) => Some(Parts::default()),
+                    None => {
+                        holdings
+                            .rounded_terms(
+                                as_of,
+                                row,
+                                &rounding,
+                                books.parts_of(row.asset(), &holds, as_of.block).collect(),
+                            )
+                            .await?
+                    }
+                };
                 let (books, chain, decimals) = (&unbounded(row.books), &unbounded(row.chain), row.label.decimals);
                 let assessed = Assessed { books, chain, decimals, rows, may_be_unrelated: false, is_qualitative };
                 row.assessment = valuation.assess(row.asset(), assessed);
@@ -67,5 +76,34 @@ impl Reconciliation {
             worth += valuation.worth(asset, asset.token_id.map(|_| 0).or_else(listed), sides);
         }
         worth
+    }
+}
+
+impl Holdings {
+    /// The terms whose rounding explains a difference in the sum of some `rows` of the books, if any do.
+    async fn rounded_terms(
+        &self,
+        as_of: &AsOf,
+        sum: &Break,
+        rounding: &Rounding,
+        rows: Vec<(Option<Address>, Amount)>,
+    ) -> Result<Option<Parts>, HoldingsError> {
+        let exact = |amount| unbounded(amount).0;
+        let parts: Parts = Vec::from_iter(rows.iter().map(|it| exact(it.1))).iter().collect();
+        let explain = |terms: Option<&[_]>| {
+            rounding.explain((&exact(sum.books), parts), (&exact(sum.chain), terms.map(<[_]>::iter)))
+        };
+        let wallets = Vec::from_iter(rows.iter().filter_map(|it| it.0));
+        // The wallets' own balances are read only if their rounding could come to so much.
+        let is_in_reach =
+            wallets.len() > 1 && rounding.is_close(&exact(sum.books), &exact(sum.chain), wallets.len() + 1);
+        if let found @ Some(_) = explain(None) {
+            return Ok(found);
+        } else if !is_in_reach {
+            return Ok(None);
+        }
+        let mut held = self.balances_of_wallets(as_of, &wallets, sum.asset()).await?;
+        held.push(held.iter().fold(sum.chain, |rest, &it| rest - it));
+        Ok(explain(Some(&Vec::from_iter(held.into_iter().map(exact)))))
     }
 }

@@ -146,9 +146,15 @@ impl FundBooks {
         entries.filter_map(move |entry| Some((self.wallet_not_owned(entry, holds, block)?, entry)))
     }
 
-    /// The amounts that [`Self::owned`] adds up for an asset.
-    pub(crate) fn parts_of(&self, asset: Asset, holds: &[Ownership], block: Height) -> impl Iterator<Item = Amount> {
-        self.entries_of(asset).filter(move |it| self.wallet_not_owned(it, holds, block).is_none()).map(|it| it.amount)
+    /// The amounts that [`Self::owned`] adds up for an asset, with their wallets.
+    pub(crate) fn parts_of(
+        &self,
+        asset: Asset,
+        holds: &[Ownership],
+        block: Height,
+    ) -> impl Iterator<Item = (Option<Address>, Amount)> {
+        let owned = self.entries_of(asset).filter(move |it| self.wallet_not_owned(it, holds, block).is_none());
+        owned.map(|it| (self.wallet_of(it), it.amount))
     }
 
     fn entries_of(&self, asset: Asset) -> impl Iterator<Item = &BookEntry> {

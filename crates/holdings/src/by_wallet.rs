@@ -3,8 +3,8 @@
 use crate::legs::merging;
 use crate::totals::{self, Page, Wanted};
 use crate::{
-    AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage,
-    Warnings,
+    Amount, AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError, Marks, Subject, WalletHolding,
+    WalletsPage, Warnings,
 };
 use accounts::TokenRange;
 use corvid::{Address, Asset, Span};
@@ -113,6 +113,21 @@ impl Holdings {
             }
         }
         Ok(false)
+    }
+
+    /// What each of some wallets holds of an asset, if anything.
+    pub(crate) async fn balances_of_wallets(
+        &self,
+        as_of: &AsOf,
+        wallets: &[Address],
+        asset: Asset,
+    ) -> Result<Vec<Amount>, HoldingsError> {
+        let mut all = Vec::new();
+        for some in wallets.chunks(MOST_WALLETS) {
+            let (rows, _) = self.of_wallets(as_of, some, Some(asset), usize::MAX).await?;
+            all.extend(rows.into_iter().filter(|it| it.holding.asset() == asset).map(|it| it.holding.amount));
+        }
+        Ok(all)
     }
 
     /// Some wallets' balances. They end with the wallet that brings them over `limit`.

@@ -13,6 +13,7 @@ mod greeting;
 mod legs;
 mod long_work;
 mod movements;
+mod overdrafts;
 mod parts;
 mod pick;
 mod question;

@@ -93,7 +93,9 @@ impl Holdings {
         subject: &Subject,
         asset: Asset,
     ) -> Result<Balances, HoldingsError> {
-        let Page { rows: holdings, warnings, .. } = self.asked(as_of, subject).await?.balance(asset).await?;
+        let asked = self.asked(as_of, subject).await?;
+        let (page, overdrafts) = futures::try_join!(asked.balance(asset), asked.overdrafts(None))?;
+        let Page { rows: holdings, warnings, .. } = page.with_overdrawn(overdrafts.of(asset));
         Ok(Balances { holdings, warnings })
     }
 
@@ -110,7 +112,9 @@ impl Holdings {
         let block = as_of.block;
         let page = asked
             .page((from, limit), block + 1, move |of, excerpts, wanted| totals::balances(of, excerpts, block, wanted));
-        let Page { rows: holdings, warnings, next } = page.await?;
+        let (page, overdrafts) = futures::try_join!(page, asked.overdrafts(None))?;
+        let overdrawn = overdrafts.from(from).filter(|asset| all.has_items || asset.token_id.is_none());
+        let Page { rows: holdings, warnings, next } = page.with_overdrawn(overdrawn);
         Ok(BalancesPage { holdings, warnings, next: cursor.going_on_at(next) })
     }
 
@@ -271,10 +275,15 @@ impl Asked {
     ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
         let sums = self.gather_through(self.opening(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
-        let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
+        let (excerpts, tokens, overdrafts) =
+            futures::try_join!(sums, self.service.tokens(&self.as_of), self.overdrafts(Some(from_block)))?;
         let subject = self.definition.clone();
         let part = move |excerpts: &[Excerpt]| {
-            totals::roll_forward((&tokens, &subject), excerpts, (from_block, block), wanted).map(&render)
+            let page = totals::roll_forward((&tokens, &subject), excerpts, (from_block, block), wanted)?;
+            Ok(render(match wanted.only {
+                Some(only) => page.with_overdrawn(overdrafts.of(only)),
+                None => page.with_overdrawn(overdrafts.within(shard)),
+            }))
         };
         Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }

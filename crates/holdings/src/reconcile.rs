@@ -123,6 +123,8 @@ impl Holdings {
                     let sums = books.owned(shard, holds, block).filter(|it| it.wallet.is_none());
                     let booked = (sums.map(|it| (it.asset, it.amount)), books.not_owned(shard, holds, block));
                     let chain = sheet.rows(&tokens).filter(|row| books.is_summed(row.asset()));
+                    let cancelled = sheet.cancelled.iter().filter(|&&asset| books.is_summed(asset));
+                    let chain = (chain, &*Vec::from_iter(cancelled.copied()));
                     let mut compared = compare(&tokens, (&fund, None), booked, chain, &marked, &budget)?;
                     compared.warnings.add_wallets(&sheet.warnings);
                     Ok(((fund, shard), compared))
@@ -162,7 +164,7 @@ impl Holdings {
                 reconciliation::stop::checkpoint();
                 let chain = sheets[&(block, wallet)].rows(&tokens).filter(|row| !books.is_summed(row.asset()));
                 let booked = (books.of_wallet(wallet), std::iter::empty());
-                let compared = compare(&tokens, (fund, Some(wallet)), booked, chain, &marked, &budget)?;
+                let compared = compare(&tokens, (fund, Some(wallet)), booked, (chain, &[]), &marked, &budget)?;
                 Ok(((fund.clone(), TokenRange::ALL), compared))
             };
             let all = funds.iter().flat_map(|(fund, books, owned)| owned.iter().map(move |&it| (fund, books, it)));
@@ -191,19 +193,20 @@ impl Holdings {
     }
 }
 
-/// The books of a fund, or of one of its wallets, against its balances.
+/// The books of a fund, or of one of its wallets, against its balances and those that are [cancelled](Sheet::cancelled).
 fn compare<'a>(
     tokens: &Tokens,
     (fund, wallet): (&str, Option<Address>),
     (owned, not_owned): (impl Iterator<Item = (Asset, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
-    chain: impl Iterator<Item = Holding>,
+    (chain, cancelled): (impl Iterator<Item = Holding>, &[Asset]),
     all_marked: &Marked,
     budget: &BreakBudget,
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
+    compared.warnings.negative_balances = cancelled.len() as u64;
     let mut note = |kind, wallet: Option<Address>, books: Amount, held: Holding| {
         marked.extend((held.label.marks != Marks::default()).then_some((held.token, held.label.marks)));
-        compared.warnings.negative_balances += u64::from(held.label.negative);
+        compared.warnings.negative_balances += u64::from(held.label.negative && !held.amount.is_zero());
         if books == held.amount && kind != BreakKind::WalletNotOwned {
             compared.matched += 1;
         } else {
@@ -221,7 +224,8 @@ fn compare<'a>(
     }
     unheld.extend(not_owned.map(|(wallet, entry)| (entry.asset(), entry.amount, Some(wallet))));
     let labels = tokens.labels(unheld.iter().map(|it| it.0));
-    for ((Asset { token, token_id }, books, foreign), label) in unheld.into_iter().zip(labels) {
+    for ((asset @ Asset { token, token_id }, books, foreign), mut label) in unheld.into_iter().zip(labels) {
+        label.negative = foreign.is_none() && cancelled.binary_search(&asset).is_ok();
         let kind = if foreign.is_some() { BreakKind::WalletNotOwned } else { BreakKind::OnlyInBooks };
         note(kind, foreign.or(wallet), books, Holding { token, token_id, amount: Amount::ZERO, label })?;
     }

@@ -10,12 +10,15 @@ use corvid::{Address, Asset, Height, U256};
 use holdings_index::posting::Kind;
 use holdings_index::section::{self, Excerpt, Malformed};
 use itertools::Itertools;
+use std::sync::Arc;
 
 const NEGATIVE: u8 = 1;
 const UNDECODED: u8 = 2;
 const UNEXPLAINED: u8 = 4;
 const LISTED: u8 = 8;
 const ITEM: u8 = 16;
+/// It has an impossible balance: its own, or one wallet's.
+const MARKED: u8 = 32;
 
 /// Where in a row its flags, its amount's length and its magnitude are.
 const FLAGS: usize = size_of::<Address>();
@@ -28,13 +31,20 @@ pub struct Sheet {
     rows: Bytes,
     len: usize,
     pub warnings: Warnings,
-    /// Whether its rows are marked if they are negative.
-    is_judged: bool,
+    /// In order, the assets that have no row although a wallet is below zero in them.
+    pub cancelled: Arc<[Asset]>,
 }
 
 impl Sheet {
-    /// `excerpts` must cover the blocks from 0 through `block`. One that has the zero address's balances is not judged.
-    pub fn new(tokens: &Tokens, excerpts: &[Excerpt], block: Height, is_judged: bool) -> Result<Self, Malformed> {
+    /// `excerpts` must cover the blocks from 0 through `block`. One that has the zero address's balances is not judged by
+    /// its sums. The `overdrawn` assets, which rise, are marked in any case.
+    pub fn new(
+        tokens: &Tokens,
+        excerpts: &[Excerpt],
+        block: Height,
+        is_judged: bool,
+        overdrawn: impl Iterator<Item = Asset>,
+    ) -> Result<Self, Malformed> {
         let room = excerpts.iter().map(|excerpt| excerpt.section.len()).max().unwrap_or(0);
         let (mut rows, mut len, mut warnings) = (Vec::with_capacity(room), 0, Warnings::default());
         // Counts of events that are unexplained if their contract is a token, and of those that are if it also reports in ERC-1155.
@@ -68,6 +78,7 @@ impl Sheet {
         let mut rest = &rows[..];
         let (counts, held): (Vec<usize>, Vec<Address>) =
             (0..len).map(|_| token_of(take_row(&mut rest))).dedup_with_count().unzip();
+        let (mut overdrawn, mut cancelled) = (overdrawn.peekable(), Vec::new());
         let (mut at, mut is_listed) = (0, tokens.is_listed_in_order());
         for ((token, marks), count) in held.iter().zip(tokens.marks(&held)).zip(counts) {
             warnings.count_token(marks);
@@ -75,21 +86,28 @@ impl Sheet {
                 | (UNEXPLAINED * u8::from(marks.unexplained))
                 | (LISTED * u8::from(is_listed(token)));
             for _ in 0..count {
-                rows[at + FLAGS] |= flags;
-                warnings.negative_balances += u64::from(is_judged && rows[at + FLAGS] & NEGATIVE != 0);
+                let mut is_marked = is_judged && rows[at + FLAGS] & NEGATIVE != 0;
+                while let Some(asset) = overdrawn.next_if(|it| it.token <= *token && *it <= asset_of(&rows[at..])) {
+                    is_marked |= asset == asset_of(&rows[at..]);
+                    cancelled.extend((asset != asset_of(&rows[at..])).then_some(asset));
+                }
+                rows[at + FLAGS] |= flags | (MARKED * u8::from(is_marked));
+                warnings.negative_balances += u64::from(is_marked);
                 at += row_bytes(&rows[at..]);
             }
         }
+        cancelled.extend(overdrawn);
+        warnings.negative_balances += cancelled.len() as u64;
         // A copy has no spare capacity, so the cache's weights are true.
-        Ok(Self { rows: Bytes::copy_from_slice(&rows), len, warnings, is_judged })
+        Ok(Self { rows: Bytes::copy_from_slice(&rows), len, warnings, cancelled: cancelled.into() })
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + size_of_val(&*self.cancelled)
     }
 
     pub fn rows<'a>(&'a self, tokens: &'a Tokens) -> Rows<'a> {
-        Rows { rest: &self.rows, len: self.len, tokens, is_judged: self.is_judged }
+        Rows { rest: &self.rows, len: self.len, tokens }
     }
 }
 
@@ -133,6 +151,14 @@ fn token_of(row: &[u8]) -> Address {
     Address::new(*row.first_chunk().expect("a row starts with its token"))
 }
 
+#[inline]
+fn asset_of(row: &[u8]) -> Asset {
+    match row[FLAGS] & ITEM {
+        0 => token_of(row).into(),
+        _ => Asset::item(token_of(row), U256::from_le_slice(&row[id_at(row) + 1..row_bytes(row)])),
+    }
+}
+
 /// Gives the next row with all that follows it.
 #[inline]
 fn take_row<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
@@ -144,7 +170,6 @@ pub struct Rows<'a> {
     rest: &'a [u8],
     len: usize,
     tokens: &'a Tokens,
-    is_judged: bool,
 }
 
 impl Iterator for Rows<'_> {
@@ -154,19 +179,15 @@ impl Iterator for Rows<'_> {
     fn next(&mut self) -> Option<Holding> {
         self.len = self.len.checked_sub(1)?;
         let row = take_row(&mut self.rest);
-        let (token, has) = (token_of(row), |flag| row[FLAGS] & flag != 0);
+        let (asset, has) = (asset_of(row), |flag| row[FLAGS] & flag != 0);
         let amount = Amount::from_magnitude(&row[MAGNITUDE..], row[LENGTH].into(), has(NEGATIVE));
         let marks = Marks { undecoded: has(UNDECODED), unexplained: has(UNEXPLAINED) };
-        let asset = match has(ITEM) {
-            true => Asset::item(token, U256::from_le_slice(&row[id_at(row) + 1..row_bytes(row)])),
-            false => token.into(),
-        };
         let mut label = match has(LISTED) {
             true => self.tokens.label(asset, marks),
             false => Label { marks, decimals: asset.token_id.map(|_| 0), ..Label::default() },
         };
-        label.negative = self.is_judged && has(NEGATIVE);
-        Some(Holding { token, token_id: asset.token_id, amount: amount.expect("it was an amount"), label })
+        label.negative = has(MARKED);
+        Some(Holding { token: asset.token, token_id: asset.token_id, amount: amount.expect("it was an amount"), label })
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -5,6 +5,7 @@ use crate::tokens::Tokens;
 use crate::{AsOf, Holdings, HoldingsError};
 use accounts::TokenRange;
 use corvid::{Height, Span};
+use futures::future::try_join_all;
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Key};
 use holdings_index::order::{Detail, Kinds};
@@ -35,13 +36,17 @@ impl Holdings {
         }
         let mut order = as_of.order(definitions.to_vec(), shard, Span::new(0, block + 1), Detail::Net);
         (order.focus.kinds, order.focus.most_bytes) = (kinds, most_bytes);
-        let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
+        let with_balances = definitions.iter().filter(|_| kinds.transfers);
+        let overdrafts = try_join_all(with_balances.map(|it| self.overdrafts(as_of, it, None)).collect::<Vec<_>>());
+        let (excerpts, overdrafts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), overdrafts, tokens)?;
         assert_eq!(tokens.block, block, "a sheet has the marks of the block that it is kept under");
         let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());
         let make = move || {
-            let each = order.definitions.iter().zip(excerpts);
-            each.map(|(it, excerpts)| Sheet::new(&known, &excerpts, block, !it.has_zero_address(block, block)))
-                .collect()
+            let sheet = |(nth, (definition, excerpts)): (usize, (&Arc<Definition>, Vec<_>))| {
+                let overdrawn = overdrafts.get(nth).into_iter().flat_map(|it| it.within(shard));
+                Sheet::new(&known, &excerpts, block, !definition.has_zero_address(block, block), overdrawn)
+            };
+            order.definitions.iter().zip(excerpts).enumerate().map(sheet).collect()
         };
         let sheets: Result<Vec<Sheet>, _> = compute(bytes, shard, make).await;
         let sheets = sheets?;

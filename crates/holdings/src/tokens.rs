@@ -18,7 +18,7 @@ const REMEMBERED_VERSIONS: usize = 8;
 type Listed = Arc<HashMap<Address, TokenRule>>;
 
 /// The rules other than the standard one, in one version of the list and one of the decoder.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Rules {
     listed: Listed,
     counts_items: bool,

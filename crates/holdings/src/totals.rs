@@ -7,6 +7,7 @@ use holdings_index::definition::Definition;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::TokenRule;
+use std::mem::replace;
 
 /// Up to `limit` rows from the asset `first` on, through the token `last`.
 #[derive(Clone, Copy)]
@@ -45,6 +46,35 @@ pub struct Page<T> {
     pub next: Option<Asset>,
 }
 
+pub trait Row {
+    fn key(&mut self) -> (Asset, &mut Label);
+}
+
+impl Row for Holding {
+    fn key(&mut self) -> (Asset, &mut Label) {
+        (self.asset(), &mut self.label)
+    }
+}
+
+impl Row for StatementLine {
+    fn key(&mut self) -> (Asset, &mut Label) {
+        (self.asset(), &mut self.label)
+    }
+}
+
+impl<T: Row> Page<T> {
+    /// Marks and counts those of the `overdrawn` assets, which rise from the page's first on, that are in its range.
+    pub fn with_overdrawn(mut self, overdrawn: impl Iterator<Item = Asset>) -> Self {
+        let mut rows = self.rows.iter_mut().map(Row::key).peekable();
+        for asset in overdrawn.take_while(|&asset| self.next.is_none_or(|next| asset < next)) {
+            while rows.next_if(|row| row.0 < asset).is_some() {}
+            let was_marked = rows.next_if(|row| row.0 == asset).is_some_and(|row| replace(&mut row.1.negative, true));
+            self.warnings.negative_balances += u64::from(!was_marked);
+        }
+        self
+    }
+}
+
 /// `excerpts` must cover the blocks from 0 through `block`.
 pub fn balances(
     (tokens, subject): (&Tokens, &Definition),
@@ -58,7 +88,7 @@ pub fn balances(
         let label = Label { negative: is_judged && amount.is_negative(), ..Label::default() };
         (!amount.is_zero()).then_some(Holding { token, token_id, amount, label })
     };
-    page(tokens, excerpts, block, wanted, row, |row| (row.asset(), &mut row.label))
+    page(tokens, excerpts, block, wanted, row)
 }
 
 /// The lines for the blocks from `first` through `last`, and the warnings through `last`.
@@ -80,16 +110,15 @@ pub fn roll_forward(
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         amounts.iter().any(|amount| !amount.is_zero()).then_some(line)
     };
-    page(tokens, excerpts, last, wanted, row, |row| (row.asset(), &mut row.label))
+    page(tokens, excerpts, last, wanted, row)
 }
 
-fn page<T>(
+fn page<T: Row>(
     tokens: &Tokens,
     excerpts: &[Excerpt],
     block: Height,
     Wanted { first, last, only, limit }: Wanted,
     row: impl Fn(Asset, TokenRule, &[Posting]) -> Option<T>,
-    key: fn(&mut T) -> (Asset, &mut Label),
 ) -> Result<Page<T>, Malformed> {
     let (mut rows, mut warnings, mut next) = (Vec::new(), Warnings::default(), None);
     let continued = first.token_id.map(|_| first.token);
@@ -118,8 +147,8 @@ fn page<T>(
             count_events(&mut warnings, postings);
         }
     })?;
-    let (labels, mut counted) = (tokens.labels(rows.iter_mut().map(|row| key(row).0)), continued);
-    for ((asset, place), label) in rows.iter_mut().map(key).zip(labels) {
+    let (labels, mut counted) = (tokens.labels(rows.iter_mut().map(|row| row.key().0)), continued);
+    for ((asset, place), label) in rows.iter_mut().map(Row::key).zip(labels) {
         if counted.replace(asset.token) != Some(asset.token) {
             warnings.count_token(label.marks);
         }

@@ -122,7 +122,8 @@ impl Holdings {
                 false => charge(&memory, more * BREAK_BYTES, "breaks"),
             };
             let compared = async move {
-                let held = self.holdings(as_of, subject).await?;
+                let (held, definition) = (self.holdings(as_of, subject).await?, self.definition(as_of, subject).await?);
+                let overdrafts = self.overdrafts(as_of, &definition, Some(terms.from_block)).await?;
                 let rows = legs.len() + question.entries[&fund].len();
                 let work = move || {
                     let mut closing =
@@ -131,7 +132,7 @@ impl Holdings {
                         closing.extend(sheet.rows(&tokens).map(|it| ((it.asset(), Some(*wallet)), it.amount)));
                     }
                     let mut seen = Vec::new();
-                    let facts = |asset: Asset, wallet| {
+                    let facts = |asset: Asset, wallet: Option<Address>| {
                         seen.push(asset.token);
                         let (label, closing) =
                             (tokens.label(asset, Marks::default()), closing.get(&(asset, wallet)).copied());
@@ -139,6 +140,7 @@ impl Holdings {
                             symbol: label.symbol,
                             decimals: label.decimals,
                             closing: unbounded(closing.unwrap_or_default()),
+                            is_overdrawn: wallet.is_none() && overdrafts.has(asset),
                         }
                     };
                     let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);

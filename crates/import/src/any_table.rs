@@ -2,6 +2,8 @@
 //! sheet says.
 
 mod column;
+mod delimiter;
+mod subtotals;
 mod sum;
 mod titles;
 mod totals;
@@ -56,9 +58,7 @@ fn of_workbook(bytes: &[u8], options: &Options) -> Result<Cells, ImportError> {
 
 fn of_text(bytes: &[u8], options: &Options) -> Result<Cells, ImportError> {
     let text = Text::decode(bytes)?;
-    let widest = text.tables(options).max_by_key(|table| table.as_ref().map_or(0, |(_, header)| header.width));
-    let (rows, header) = widest.expect("there are delimiters")?;
-    let cells = Cells::read(rows, header, options);
+    let cells = delimiter::cells(&text, options);
     // A title shows no delimiter, so the table below it may pass for one column.
     if cells.as_ref().is_ok_and(|it| it.columns.len() > 1 || it.states_a_type()) {
         return cells;

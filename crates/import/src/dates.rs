@@ -77,6 +77,11 @@ impl<'a> Written<'a> {
         matches!(self.dates, [Some(date), Some(other)] if date != other)
     }
 
+    /// Whether it is `day` in either order.
+    pub fn may_be_on(&self, day: Date) -> bool {
+        self.dates.contains(&Some(day))
+    }
+
     /// `of_file` is asked only if the order matters.
     pub fn date(&self, of_file: impl FnOnce() -> Option<DateOrder>) -> Parsed<Date> {
         match self.dates {
@@ -103,7 +108,8 @@ impl<'a> Written<'a> {
     /// The moments that it may stand for on `date`. `zone` holds unless it has its own.
     pub fn when(&self, date: Date, zone: &TimeZone) -> Parsed<When> {
         let zone = self.zone()?.unwrap_or_else(|| zone.clone());
-        let ends = || match self.clock {
+        // Spreadsheets and databases save a date with the time of midnight.
+        let ends = || match self.clock.filter(|&(time, _)| time != Time::MIN) {
             // A change of the clocks repeats an hour, and either may be meant.
             Some((time, grain)) => {
                 let local = zone.to_ambiguous_timestamp(date.to_datetime(time));
@@ -124,9 +130,7 @@ impl<'a> Written<'a> {
 /// Whether `text` is `day` with no time or zone, in any way that a spreadsheet may have saved it.
 pub fn may_be_day(text: &str, day: Date) -> bool {
     const DAY_ZERO: Date = Date::constant(1899, 12, 30);
-    let is_day = |it: Written| {
-        it.clock.is_none_or(|it| it.0 == Time::MIN) && it.zone.is_empty() && it.dates.contains(&Some(day))
-    };
+    let is_day = |it: Written| it.clock.is_none_or(|it| it.0 == Time::MIN) && it.zone.is_empty() && it.may_be_on(day);
     Written::parse(text).is_ok_and(is_day) || text.parse() == Ok(day.duration_since(DAY_ZERO).as_hours() / 24)
 }
 

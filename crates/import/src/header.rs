@@ -90,7 +90,7 @@ pub struct Header<const N: usize> {
     pub remarks: Vec<String>,
     /// Those of its amounts that show more than the number.
     pub formats: Vec<NumberFormat>,
-    /// The statements of a scale in its sheet's name, and on the other sheets.
+    /// What may state a scale in its sheet's name, and on the other sheets.
     pub scales: Vec<String>,
     /// The lines below it that were passed over, since the user has named them.
     pub footnotes: Vec<String>,

@@ -50,7 +50,7 @@ pub struct Options {
     /// Titles and other text outside the table that change nothing, with | between. A refusal spells them out
     #[arg(long, value_name = "TEXT", value_delimiter = Options::BETWEEN_TEXTS, allow_hyphen_values = true)]
     pub ignore_text: Vec<String>,
-    /// The sheet of a workbook [default: the only one that has the table]
+    /// The sheet of a workbook, or with those of the other files as in "March|prices:Spot" [default: the only one with the table]
     #[arg(long, value_name = "NAME")]
     pub sheet: Option<String>,
     /// How many blocks the chain has, if that is known. It tells the blocks `100,600` from the block 100,600.
@@ -59,6 +59,9 @@ pub struct Options {
     /// The names of the file and of those that come with it, if they are known. One may state a scale.
     #[arg(skip)]
     pub file_names: Vec<String>,
+    /// The only fund that is asked about, under its registered name. Other funds' rows then bear on nothing but totals.
+    #[arg(skip)]
+    pub fund: Option<Box<str>>,
     #[arg(skip)]
     pub scope: Scope,
 }

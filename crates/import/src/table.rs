@@ -96,7 +96,7 @@ pub fn read_rows<const N: usize>(
 /// Any other file is refused if a sheet is named.
 pub fn is_workbook(bytes: &[u8], options: &Options) -> Result<bool, ImportError> {
     match bytes.starts_with(ZIP_SIGNATURE) {
-        false if options.sheet.is_some() => {
+        false if options.own_sheet().is_some() => {
             Err(ImportError::of_file("a sheet is named, but the file is not an .xlsx workbook"))
         }
         is_workbook => Ok(is_workbook),
@@ -106,7 +106,7 @@ pub fn is_workbook(bytes: &[u8], options: &Options) -> Result<bool, ImportError>
 /// Whether a file that starts so is neither a workbook nor UTF-16.
 pub fn is_utf8_text(start: &[u8], options: &Options) -> bool {
     let is_utf8 = encoding_rs::Encoding::for_bom(start).is_none_or(|(encoding, _)| encoding == encoding_rs::UTF_8);
-    is_utf8 && !start.starts_with(ZIP_SIGNATURE) && options.sheet.is_none()
+    is_utf8 && !start.starts_with(ZIP_SIGNATURE) && options.own_sheet().is_none()
 }
 
 fn read_below<const N: usize>(

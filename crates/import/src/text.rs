@@ -44,9 +44,10 @@ impl<'a> Text<'a> {
         Err(nearest.refusal(columns))
     }
 
-    /// The first row that is not text to ignore and those below it, under each delimiter. The most usual is last.
+    /// The first row that is not text to ignore and those below it, under each delimiter, unless the file states one. The most usual is last.
     pub fn tables(&self, options: &Options) -> impl Iterator<Item = Result<(Records<'_>, Header<0>), ImportError>> {
-        DELIMITERS.into_iter().rev().map(|delimiter| {
+        let stated = self.0.strip_prefix("sep=").and_then(|it| it.bytes().next()).filter(|it| DELIMITERS.contains(it));
+        DELIMITERS.into_iter().rev().filter(move |&it| stated.is_none_or(|stated| it == stated)).map(|delimiter| {
             let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
             let mut nearest = Nearest::default();
             let header = Header::find(&mut records, &[], options, &mut nearest)?;
@@ -109,6 +110,10 @@ pub struct Records<'a> {
 impl<'a> Records<'a> {
     fn new(text: &'a str, delimiter: u8, lines: Lines<'a>) -> Self {
         Self { reader: reader(text.as_bytes().take(0), delimiter), delimiter, text, lines, written: "" }
+    }
+
+    pub fn delimiter(&self) -> char {
+        self.delimiter.into()
     }
 
     /// How the text is written, how many of its bytes are unread, and the line that they start on.

@@ -45,7 +45,7 @@ impl<'a> Ignored<'a> {
     /// The ways out for `texts`. The option that it spells out also has what was named before.
     pub fn advice(&self, texts: &[String]) -> String {
         let Options { ignore_text, scope, .. } = self.options;
-        let named = scope.all_text.as_ref().unwrap_or(ignore_text).iter().cloned();
+        let named = scope.all_text.as_deref().unwrap_or(ignore_text).iter().cloned();
         let all = named
             .chain(texts.iter().map(|text| [scope.prefix, text].concat()))
             .map(|text| text.replace(Options::BETWEEN_TEXTS, " "));

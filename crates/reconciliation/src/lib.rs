@@ -26,6 +26,8 @@ pub enum Version {
     V1 = 1,
     /// Those of 0.6.0.
     V2,
-    #[default]
+    /// Those of 0.7.0.
     V3,
+    #[default]
+    V4,
 }

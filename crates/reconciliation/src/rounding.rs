@@ -3,7 +3,10 @@
 use crate::Version;
 use num_bigint::{BigInt, Sign};
 
-/// The rows of the books that make up an amount.
+/// The most rows whose rounding is allowed for together, or enough rows would hide any error.
+pub(crate) const MOST_PARTS: usize = 8;
+
+/// The rounded terms that make up an amount of the books.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Parts {
     pub count: u32,
@@ -11,12 +14,12 @@ pub struct Parts {
     pub negative: u32,
 }
 
-/// From whether each is negative.
-impl FromIterator<bool> for Parts {
-    fn from_iter<I: IntoIterator<Item = bool>>(rows: I) -> Self {
+/// A term of zero is none.
+impl<'a> FromIterator<&'a BigInt> for Parts {
+    fn from_iter<I: IntoIterator<Item = &'a BigInt>>(terms: I) -> Self {
         let add =
-            |all: Self, is_negative| Self { count: all.count + 1, negative: all.negative + u32::from(is_negative) };
-        rows.into_iter().fold(Self::default(), add)
+            |all: Self, sign| Self { count: all.count + 1, negative: all.negative + u32::from(sign == Sign::Minus) };
+        terms.into_iter().map(BigInt::sign).filter(|&sign| sign != Sign::NoSign).fold(Self::default(), add)
     }
 }
 
@@ -36,6 +39,19 @@ impl Rounding {
         Self { unit: (dropped > 0).then(|| BigInt::from(10).pow(dropped.into())), is_truncated, version }
     }
 
+    /// The terms whose rounding makes `books` of `chain`, if any do. The books may have rounded each of their own `rows`, of which
+    /// only a few are allowed for. Or they may have rounded each of the chain's `terms`, which no row can add to.
+    pub fn explain<'a>(
+        &self,
+        (books, rows): (&BigInt, Parts),
+        (chain, terms): (&BigInt, Option<impl Iterator<Item = &'a BigInt> + Clone>),
+    ) -> Option<Parts> {
+        if self.agrees(books, chain, rows) && self.is_close(books, chain, MOST_PARTS) {
+            return Some(rows);
+        }
+        terms.filter(|terms| self.is_sum_of_rounded(books, terms.clone())).map(Iterator::collect)
+    }
+
     /// Whether `books`, a sum of `parts` that were each rounded, can stand for `chain`.
     pub fn agrees(&self, books: &BigInt, chain: &BigInt, Parts { count, negative }: Parts) -> bool {
         let has_direction = self.is_truncated && count > 1 && self.version >= Version::V2;
@@ -45,7 +61,7 @@ impl Rounding {
     }
 
     /// The same for so many `terms` whose signs are not known.
-    pub(crate) fn is_close(&self, books: &BigInt, chain: &BigInt, terms: usize) -> bool {
+    pub fn is_close(&self, books: &BigInt, chain: &BigInt, terms: usize) -> bool {
         let Some(unit) = self.unit.as_ref().filter(|_| books != chain) else { return books == chain };
         if self.is_truncated && terms <= 1 {
             return chain - chain % unit == *books;
@@ -54,11 +70,7 @@ impl Rounding {
     }
 
     /// Whether `books` is what the amounts add up to, if each is rounded first.
-    pub(crate) fn is_sum_of_rounded<'a>(
-        &self,
-        books: &BigInt,
-        chain: impl Iterator<Item = &'a BigInt> + Clone,
-    ) -> bool {
+    fn is_sum_of_rounded<'a>(&self, books: &BigInt, chain: impl Iterator<Item = &'a BigInt> + Clone) -> bool {
         let rounded = || chain.clone().map(|amount| self.forms(amount.clone()).skip(1));
         self.unit.as_ref().is_some_and(|unit| books % unit == BigInt::ZERO)
             && rounded().filter_map(Iterator::min).sum::<BigInt>() <= *books
@@ -69,6 +81,11 @@ impl Rounding {
     pub(crate) fn most_lost(&self, terms: usize) -> BigInt {
         let each = |unit: &BigInt| if self.is_truncated { unit - 1 } else { unit / 2 };
         self.unit.as_ref().map_or(BigInt::ZERO, |unit| each(unit) * terms.max(1))
+    }
+
+    /// Half of the last place that is kept, or one base unit. Amounts between two of its multiples round alike.
+    pub(crate) fn half_unit(&self) -> BigInt {
+        self.unit.as_ref().map_or(BigInt::from(1), |unit| unit / 2)
     }
 
     /// What the books may have for `chain`: itself, and what it rounds to. A half may go either way.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 
-/// An answer and a certificate have this unless no row names a wallet.
+/// An answer and a certificate have this unless no row names a wallet, and the file has no column for one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NamedWallets {
@@ -15,6 +15,9 @@ pub struct NamedWallets {
     /// How many of their balances name no wallet, and so were compared with the fund's sum. 0 if all were summed.
     #[serde(default, skip_serializing_if = "crate::transactions::is_zero")]
     pub without_wallet: u64,
+    /// How many other funds have a column for their wallets and name none, and so were compared by their sums.
+    #[serde(default, skip_serializing_if = "crate::transactions::is_zero")]
+    pub other_funds: u64,
 }
 
 impl NamedWallets {
@@ -37,11 +40,11 @@ impl NamedWallets {
     }
 
     pub fn warning(&self) -> Option<String> {
-        let what = match (self.summed, self.without_wallet) {
-            (true, _) => self.words(),
-            (false, 0) => return None,
-            (false, rows) => format!("Rows that name no wallet, and were compared with their fund's sum: {rows}."),
-        };
+        let counted = |what, count: u64| (count > 0).then(|| format!("{what}: {count}."));
+        let rows = counted("Rows that name no wallet, and were compared with their fund's sum", self.without_wallet);
+        let funds = counted("Funds whose rows name no wallet, and were compared by their sums", self.other_funds);
+        let what =
+            [self.summed.then(|| self.words()), rows, funds].into_iter().flatten().reduce(|a, b| a + " " + &b)?;
         Some(what + " An amount that is booked in the wrong one of a fund's wallets is not found there.")
     }
 }

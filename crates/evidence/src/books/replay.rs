@@ -11,6 +11,13 @@ pub type Key = (Asset, Option<Address>);
 
 type Balances<'a> = BTreeMap<Key, &'a Amount>;
 
+/// How many balances are negative themselves, and how many others are sums with a wallet that is.
+#[derive(Clone, Copy, Default)]
+pub struct Impossible {
+    pub shown: u64,
+    pub hidden: u64,
+}
+
 /// What the chain has of a fund.
 pub struct Held<'a> {
     pub fund: &'a str,
@@ -19,13 +26,20 @@ pub struct Held<'a> {
     pub sums: HashMap<Asset, Amount>,
     /// If it is compared by wallet.
     pub wallets: Option<HashMap<(Asset, Address), Amount>>,
+    /// The assets in which one of its wallets is below zero, at the bound or before a period.
+    pub overdrawn: HashSet<Asset>,
 }
 
 impl Held<'_> {
-    /// Those that are compared, and are not zero. An entry that names no wallet is compared with the fund's sum.
-    fn compared(&self, listed: &[BookEntry]) -> Balances<'_> {
+    /// Tells whether an asset is compared with the fund's sum, as that of an entry with no wallet is.
+    fn summed(&self, listed: &[BookEntry]) -> impl Fn(&Asset) -> bool {
         let summed = HashSet::from_iter(listed.iter().filter(|it| it.wallet.is_none()).map(BookEntry::asset));
-        let is_summed = |asset: &Asset| self.wallets.is_none() || summed.contains(asset);
+        move |asset| self.wallets.is_none() || summed.contains(asset)
+    }
+
+    /// Those that are compared, and are not zero.
+    fn compared(&self, listed: &[BookEntry]) -> Balances<'_> {
+        let is_summed = self.summed(listed);
         let sums = self.sums.iter().filter(|it| is_summed(it.0)).map(|(&asset, amount)| ((asset, None), amount));
         let of_wallets = self.wallets.iter().flatten().filter(|it| !is_summed(&it.0.0));
         let all = sums.chain(of_wallets.map(|(&(asset, wallet), amount)| ((asset, Some(wallet)), amount)));
@@ -33,15 +47,15 @@ impl Held<'_> {
     }
 }
 
-/// `funds`, `rows` and `books` are all in order of name. Gives the number of compared balances that are impossible.
+/// `funds`, `rows` and `books` are all in order of name. Counts the compared balances that are impossible.
 pub fn check<'a>(
     funds: impl Iterator<Item = Held<'a>>,
     mut rows: &[Break],
     matched: u64,
     mut books: &[BookEntry],
     books_hash: Option<B256>,
-) -> Result<u64, Rejection> {
-    let (mut agreeing, mut negative, mut hasher) = (0, 0, BooksHasher::default());
+) -> Result<Impossible, Rejection> {
+    let (mut agreeing, mut negative, mut hasher) = (0, Impossible::default(), BooksHasher::default());
     for held in funds {
         let (own_rows, listed);
         (own_rows, rows) = rows.split_at(rows.iter().take_while(|row| row.fund == held.fund).count());
@@ -57,7 +71,11 @@ pub fn check<'a>(
         booked.extend(listed.iter().map(|entry| ((entry.asset(), entry.wallet), &entry.amount)));
         booked.iter().for_each(|(&key, amount)| hasher.add(held.fund, key, amount));
         let is_exempt = |(_, wallet): &Key| wallet.map_or(held.may_be_negative, |it| it.is_zero());
-        negative += chain.iter().filter(|(key, amount)| amount.0 < 0.into() && !is_exempt(key)).count() as u64;
+        let shown = HashSet::from_iter(chain.iter().filter(|it| it.1.0 < 0.into() && !is_exempt(it.0)).map(|it| *it.0));
+        let is_summed = held.summed(listed);
+        negative.shown += shown.len() as u64;
+        negative.hidden +=
+            held.overdrawn.iter().filter(|&it| is_summed(it) && !shown.contains(&(*it, None))).count() as u64;
         agreeing += check_fund(held.fund, &own_rows, booked, chain)?;
     }
     require!(rows.is_empty() && books.is_empty(), "the rows or the books have a fund with no list of wallets");

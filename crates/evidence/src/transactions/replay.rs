@@ -1,7 +1,7 @@
 //! Collects a fund's movements from raw events, and matches the certificate's entries with them again.
 
 use super::Transactions;
-use crate::books::replay::Held;
+use crate::books::replay::{Held, Impossible};
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Fund};
 use corvid::{Address, Asset, B256, Height, Millis};
@@ -88,12 +88,12 @@ impl Dated {
     }
 }
 
-/// `funds` gives each one's holds, closing balances and movements. Gives the number of compared balances that are impossible.
+/// `funds` gives each one's holds, closing balances and movements. Counts the compared balances that are impossible.
 pub fn check<'a>(
     (said, version): (&Transactions, Version),
     funds: impl Iterator<Item = (&'a Fund, Held<'a>, Movements)>,
     (calendar, dated): (&Calendar, &Dated),
-) -> Result<u64, Rejection> {
+) -> Result<Impossible, Rejection> {
     let terms = &said.terms;
     require!(terms.from_block > 0 || terms.after_ms < Some(dated.times[&0]), "the period starts after block 0");
     // Prices and exclusions bear on no match, and the classes have been checked offline.
@@ -112,7 +112,8 @@ pub fn check<'a>(
             let (symbol, decimals) = labels.get(&asset).copied().unwrap_or((&None, listed));
             let of_wallet = |wallet| held.wallets.as_ref()?.get(&(asset, wallet));
             let closing = wallet.map_or_else(|| held.sums.get(&asset), of_wallet).cloned().unwrap_or_default();
-            Facts { symbol: symbol.clone(), decimals, closing }
+            let is_overdrawn = wallet.is_none() && held.overdrawn.contains(&asset);
+            Facts { symbol: symbol.clone(), decimals, closing, is_overdrawn }
         };
         let holds = listed.wallets.iter().filter(|it| terms.meets(it.from_block, it.to_block));
         let owned = HashSet::from_iter(holds.map(|it| it.wallet));
@@ -125,7 +126,9 @@ pub fn check<'a>(
     let unassessed = |row: &Break| Break { assessment: Assessment::default(), ..row.clone() };
     same("break", said.rows.iter().map(unassessed), found.rows.iter().map(unassessed))?;
     same("bridge", said.bridges.iter().map(|it| Bridge { price: None, ..it.clone() }), found.bridges)?;
-    same("counts", [said.counts], [found.counts]).map(|()| found.negative_balances)
+    let hidden = found.hidden_negative_balances;
+    same("counts", [said.counts], [found.counts])
+        .map(|()| Impossible { shown: found.negative_balances - hidden, hidden })
 }
 
 fn same<T: PartialEq + serde::Serialize>(

@@ -176,10 +176,10 @@ fn superseded(signed: &evidence::Signed) -> usize {
 #[test]
 fn truncated_books_above_the_chain_verify_only_under_the_first_rules_and_with_a_warning() {
     let check = |draft| verify(&file(draft), &WORLD.keys()).ok().as_ref().map(superseded);
-    assert_eq!(check(of_first_version(overstated(json!({})))), Some(1));
+    assert_eq!(check(of_first_version(overstated(json!({})))), Some(2));
     assert_eq!(check(overstated(json!({}))), None);
     assert_eq!(check(overstated(json!({"negative_rows": 2}))), None);
-    assert_eq!(check(overstated(json!({"negative_rows": 3}))), Some(0));
+    assert_eq!(check(overstated(json!({"negative_rows": 3}))), Some(1), "only that of summed rows");
     assert_eq!(check(of_first_version(overstated(json!({"negative_rows": 3})))), None);
 }
 

@@ -22,6 +22,10 @@ fn counting(draft: Draft, negative_balances: Option<u64>) -> Draft {
     Draft { report: draft.report.map(|report| Report { negative_balances, ..report }), ..draft }
 }
 
+fn judging_wallets(draft: Draft) -> Draft {
+    Draft { report: draft.report.map(|report| Report { judges_wallets: true, ..report }), ..draft }
+}
+
 fn with_zero_address(mut draft: Draft, from_block: Height, to_block: Option<Height>) -> Draft {
     draft.report.as_mut().unwrap().funds[0].wallets.insert(0, Wallet { wallet: Address::ZERO, from_block, to_block });
     draft
@@ -56,6 +60,10 @@ pub fn cases() -> Vec<Case> {
             ("counted and not marked", counting(unmarked(), Some(1)), None),
             ("a count of none", counting(unmarked(), Some(0)), None),
             ("more than its rows", marked(answer(), 1, Some(3)), (!has_all_rows).then_some(3)),
+            ("wallets cancel out", judging_wallets(marked(answer(), 1, Some(3))), Some(3)),
+            ("a wallet is marked", judging_wallets(with_zero_address(marked(answer(), 1, Some(1)), 0, None)), Some(1)),
+            ("a wallet's mark for the sum's", judging_wallets(marked(answer(), 0, Some(2))), None),
+            ("wallets are judged and none is counted", judging_wallets(unmarked()), None),
             ("with the zero address", with_zero_address(unmarked(), 0, None), Some(0)),
             ("marked with the zero address", with_zero_address(marked(answer(), 1, Some(1)), 0, None), None),
             ("the zero address has left", with_zero_address(unmarked(), 0, Some(BOUND)), Some(1)),

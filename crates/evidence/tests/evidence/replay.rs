@@ -27,10 +27,10 @@ async fn true_reports_are_proved_from_every_event() {
     let url = serve(&WORLD.chain).await;
     let events = WORLD.log.headers[..=BOUND as usize].iter().map(|header| u64::from(header.event_count)).sum();
     let answers = [holdings(), statement(), reconciliation(), reconciliation_by_digest()];
-    for (answer, negative_balances) in answers.into_iter().zip([0, 0, 1, 1]) {
+    for answer in answers {
         assert_eq!(
             replay(answer, &url).await.unwrap(),
-            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED, negative_balances, is_finalized: false }
+            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED, negative_balances: 1, is_finalized: false }
         );
     }
 }
@@ -52,6 +52,28 @@ async fn items_are_replayed_just_if_the_report_counts_them_and_no_rule_says_othe
         for draft in [omitted, counted] {
             assert!(replay(&draft).await.is_err_and(|reason| reason.contains("item 7 of token 0xa5")));
         }
+    }
+}
+
+/// Wallet 1 has sent wallet 2 an item that it never had, and the fund's sum of it is not negative.
+#[tokio::test]
+async fn a_replay_finds_the_negative_balance_that_a_sum_hides_and_refutes_a_false_mark_or_count() {
+    let url = serve(&WORLD.chain).await;
+    let replay = async |judged: Option<(&[usize], u64)>| {
+        let mut draft = WORLD.with_items(holdings());
+        let report = draft.report.as_mut().unwrap();
+        let Answer::Holdings { rows } = &mut report.answer else { unreachable!() };
+        judged.iter().flat_map(|it| it.0).for_each(|&nth| rows[nth].negative = true);
+        (report.judges_wallets, report.negative_balances) = (judged.is_some(), judged.map(|it| it.1));
+        let read =
+            evidence::replay(&[(draft.bound.as_ref().unwrap(), report)], (ChainKind::Corvid, 0, &url), 3, drop).await;
+        read.map(|read| read[0].negative_balances).map_err(|error| error.to_string())
+    };
+    assert_eq!([replay(None).await, replay(Some((&[1, 2], 2))).await], [Ok(2), Ok(2)]);
+    for (marked, count, reason) in
+        [(&[1][..], 2, "the mark of item 7"), (&[0, 1, 2], 3, "the mark of"), (&[1, 2], 3, "counts 3")]
+    {
+        assert!(replay(Some((marked, count))).await.is_err_and(|it| it.contains(reason)), "{reason}");
     }
 }
 

@@ -221,7 +221,7 @@ impl Trial {
                 .all(|asset| statement.lines.binary_search_by_key(asset, |line| line.asset()).is_ok())
         );
         self.check_pages_of(&statement, as_of, subject).await;
-        marks::check_rows(naive, &answer, &statement);
+        marks::check_rows(naive, as_of.block, &answer, &statement);
 
         let only = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
         let only = only.map(|asset| if first.is_multiple_of(2) { asset } else { asset.token.into() });

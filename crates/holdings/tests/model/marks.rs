@@ -12,23 +12,19 @@ use itertools::Itertools;
 use ledger::Command;
 
 /// For the model's random subjects. Those with the zero address are left to the test below.
-pub fn check_rows(naive: &Naive, balances: &Balances, statement: &Statement) {
+pub fn check_rows(naive: &Naive, block: Height, balances: &Balances, statement: &Statement) {
     if naive.stakes.iter().any(|stake| stake.wallet == Address::ZERO) {
         return;
     }
-    assert!(balances.holdings.iter().all(|row| row.label.negative == row.amount.is_negative()));
-    assert_eq!(
-        balances.warnings.negative_balances,
-        balances.holdings.iter().filter(|it| it.label.negative).count() as u64
-    );
+    let mut overdrawn = naive.overdrawn(block);
+    assert!(balances.holdings.iter().all(|row| row.label.negative == overdrawn.contains(&row.asset())));
+    assert_eq!(balances.warnings.negative_balances, overdrawn.len() as u64);
+    overdrawn.extend(statement.from_block.checked_sub(1).into_iter().flat_map(|before| naive.overdrawn(before)));
     for line in &statement.lines {
-        let is_negative = [line.opening, line.joined, line.left, line.closing].iter().any(|it| it.is_negative());
-        assert_eq!(line.label.negative, is_negative, "{line:?}");
+        overdrawn.extend((line.joined.is_negative() || line.left.is_negative()).then(|| line.asset()));
+        assert_eq!(line.label.negative, overdrawn.contains(&line.asset()), "{line:?}");
     }
-    assert_eq!(
-        statement.warnings.negative_balances,
-        statement.lines.iter().filter(|it| it.label.negative).count() as u64
-    );
+    assert_eq!(statement.warnings.negative_balances, overdrawn.len() as u64);
 }
 
 /// Which of a whole list's movements are marked, if its subject never has the zero address.
@@ -84,8 +80,13 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         (fund("one"), 60, 0),
         (Subject::Wallet(ONE), 59, 1),
         (Subject::Wallet(Address::ZERO), 10, 0),
-        (fund("both"), 30, 0),
-        (fund("minting"), 39, 0),
+        (fund("both"), 19, 0),
+        (fund("both"), 60, 0),
+        (fund("both"), 20, 1),
+        (fund("joining"), 29, 0),
+        (fund("joining"), 30, 1),
+        (fund("minting"), 19, 0),
+        (fund("minting"), 39, 1),
         (fund("minting"), 40, 1),
     ] {
         let as_of = at(&world, block);
@@ -111,7 +112,10 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         ("one", 30, 70, true, &[false]),
         ("one", 0, 70, false, &[false, true, false]),
         ("joining", 10, 70, true, &[true, false]),
-        ("minting", 10, 39, false, &[false]),
+        ("both", 0, 70, false, &[false; 4]),
+        ("both", 60, 70, true, &[false]),
+        ("both", 10, 59, true, &[false]),
+        ("minting", 10, 39, true, &[false]),
         ("minting", 10, 70, false, &[false, false, false]),
         ("minting", 10, 40, true, &[false, false]),
     ] {

@@ -131,6 +131,13 @@ impl<'a> Naive<'a> {
         self.balances(&self.owned(block), block + 1)
     }
 
+    /// The assets in which one of the wallets is below zero.
+    pub fn overdrawn(&self, block: Height) -> BTreeSet<Asset> {
+        let wallets = self.owned(block).into_iter().filter(|wallet| !wallet.is_zero());
+        let balances = wallets.flat_map(|wallet| self.balances(&[wallet].into(), block + 1));
+        balances.filter(|(_, amount)| amount.is_negative()).map(|(asset, _)| asset).collect()
+    }
+
     pub fn opening(&self, first: Height) -> BTreeMap<Asset, Amount> {
         first.checked_sub(1).map(|before| self.holdings(before)).unwrap_or_default()
     }

@@ -103,6 +103,11 @@ pub struct Written {
     mark: OnceCell<Option<Mark>>,
 }
 
+/// Exporters write `="007"` or `'007` just so that the zeros stay. Any other text is kept whole.
+fn code(text: &str) -> &str {
+    Some(cell::as_text(text)).filter(|it| is_digits(it)).unwrap_or(text)
+}
+
 fn is_lacking(text: &str) -> bool {
     cell::is_null(text) || PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text)) || is_stand_in(text)
 }
@@ -191,7 +196,7 @@ impl Written {
     /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
     fn apparent_type(&self) -> ColumnType {
         let mut counts = [0usize; TYPES.len()];
-        for text in self.texts().filter(|text| !is_lacking(text)) {
+        for text in self.texts().map(code).filter(|text| !is_lacking(text)) {
             // One code such as 007 shows that the others are no numbers either.
             if text.starts_with('0') && is_digits(text.trim_start_matches('0')) {
                 return ColumnType::Text;
@@ -224,7 +229,7 @@ impl Written {
     pub fn typed(&self, lines: &[u64]) -> Result<TypedColumn, ImportError> {
         let (kind, order, mut values) = (self.kind(), LazyCell::new(|| self.order()), StringRecord::new());
         let exact = |cell: Cell| match kind {
-            ColumnType::Text => Ok(cell.text.to_owned()),
+            ColumnType::Text => Ok(code(cell.text).to_owned()),
             _ if cell::is_null(cell.text) => Ok(String::new()),
             ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
             ColumnType::Hash => cell.parse(|text| hash(text).ok_or("is not a hash")),

@@ -1,10 +1,11 @@
 //! Finds the rows of a user's own table that may add up others, so that a sum would count those twice.
 //!
-//! Two rules find them: an exact label in any row, and a first or last row that is the sum of the others. Either can be met
-//! by chance, so the user says which it is. That a table has a total does not say where, so a row with no label is left out
-//! only if no other may be one.
+//! Three rules find them: an exact label in any row, a first or last row that is the sum of the others, and a row that is the
+//! sum of those just above it. Each can be met by chance, so the user says which it is. That a table has a total does not say
+//! where, so a row with no label is left out only if no other may be one, or if a labelled total needs it to be.
 
 use super::column::Written;
+use super::subtotals;
 use super::sum::sum;
 use crate::ImportError;
 use crate::cell::quoted;
@@ -41,11 +42,25 @@ pub fn find(columns: &[Written], lines: &[u64]) -> Result<Option<Totals>, Import
     for column in columns {
         rows.iter_mut().zip(column.texts()).for_each(|(is_total, text)| *is_total |= is_label(text));
     }
-    let adding_up = adding_up(columns, &rows);
-    adding_up.iter().for_each(|&(row, _)| rows[row] = true);
+    let mut subtotals = subtotals::find(columns, &rows);
+    if !subtotals.is_empty() {
+        let mut with_subtotals = rows.clone();
+        subtotals.iter().for_each(|&(row, _)| with_subtotals[row] = true);
+        // A labelled total of all rows shows whether they are among its terms.
+        match [&rows, &with_subtotals].map(|others| has_grand_total(columns, &rows, others, &subtotals[0].1)) {
+            [true, false] => subtotals.clear(),
+            [false, true] => (rows, subtotals) = (with_subtotals, Vec::new()),
+            _ => {}
+        }
+    }
+    let of_ends = adding_up(columns, &rows).into_iter().map(|(row, name)| (row, "the others", name));
+    let adding_up =
+        Vec::from_iter(of_ends.chain(subtotals.into_iter().map(|(row, name)| (row, "those above it", name))));
+    adding_up.iter().for_each(|&(row, ..)| rows[row] = true);
     let (row, what) = match (adding_up.first(), rows.iter().position(|&is_total| is_total)) {
-        (Some((row, name)), _) => (*row, format!("is the sum of the others in {name}")),
-        (None, Some(row)) => (row, "is labelled as a total".into()),
+        (Some((row, terms, name)), _) => (*row, format!("is the sum of {terms} in {name}")),
+        (None, Some(row)) if columns.iter().any(|it| is_label(it.text(row))) => (row, "is labelled as a total".into()),
+        (None, Some(row)) => (row, "is a subtotal".into()),
         (None, None) => return Ok(None),
     };
     let mut others = (0..rows.len()).filter(|&other| rows[other] && other != row);
@@ -67,6 +82,24 @@ pub fn find(columns: &[Written], lines: &[u64]) -> Result<Option<Totals>, Import
          (--total-row keep)"
     ));
     Ok(Some(Totals { refusal, rows }))
+}
+
+/// Whether a `labelled` row is the sum of all but `others` in the column `name`.
+fn has_grand_total(columns: &[Written], labelled: &[bool], others: &[bool], name: &str) -> bool {
+    columns.iter().filter(|it| it.name == name).any(|column| {
+        let figures = Figures::of(column, others);
+        Metered(0..labelled.len()).any(|row| labelled[row] && figures.shows(row, figures.sum))
+    })
+}
+
+/// Whether `figure` could show the `sum` of so many rows. A spreadsheet adds in floating point, and may round each cell when it
+/// saves it.
+pub fn could_show(figure: &str, sum: f64, rows: usize) -> bool {
+    figure.parse().is_ok_and(|total: f64| {
+        let places = figure.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let rounded_off = (rows as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
+        (sum - total).abs() <= total.abs() / 1e12 + rounded_off
+    })
 }
 
 /// Those of the first and the last row with figures that are the sum of the others with no label, each with a column in
@@ -119,13 +152,8 @@ impl<'a> Figures<'a> {
         })
     }
 
-    /// Whether `row` could show `sum`. A spreadsheet adds in floating point, and may round each cell when it saves it.
     fn shows(&self, row: usize, sum: f64) -> bool {
-        self.column.figure(row).zip(self.value(row)).is_some_and(|(figure, total)| {
-            let places = figure.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-            let rounded_off = (self.labelled.len() as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
-            (sum - total).abs() <= total.abs() / 1e12 + rounded_off
-        })
+        self.column.figure(row).is_some_and(|figure| could_show(&figure, sum, self.labelled.len()))
     }
 
     /// Whether a labelled row is the sum of all, and needs `row` and some other for that.

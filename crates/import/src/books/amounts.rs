@@ -1,4 +1,4 @@
-//! Reads the amounts of a books file, in the unit and with the decimal mark that the whole file shows.
+//! Reads the amounts of a books file, in the unit and with the decimal mark that its compared rows show.
 
 use super::lists::TokenNames;
 use super::{File, Unit};
@@ -9,6 +9,17 @@ use corvid::Asset;
 use holdings::Amount;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// What the numbers of a row are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Figure {
+    Amount,
+    /// Of items, which shows nothing of the unit.
+    Count,
+    Total,
+    /// Of a fund that is not asked about. Its rows may come from another program, so they show nothing of the others.
+    LeftOut,
+}
 
 pub struct Amounts<'a> {
     file: File<'a>,
@@ -52,6 +63,13 @@ impl<'a> Amounts<'a> {
         cell.number()?.settled(|| self.survey().mark).map_err(|cause| cell.complaint(cause))
     }
 
+    /// The same for any row, as a total adds it up.
+    pub fn as_term<'c>(&self, cell: Cell<'c>, figure: Figure) -> Result<Number<'c>, String> {
+        let &Survey { mark, mark_of_others, .. } = self.survey();
+        let mark = if figure == Figure::LeftOut { mark_of_others.or(mark) } else { mark.or(mark_of_others) };
+        cell.number()?.settled(|| mark).map_err(|cause| cell.complaint(cause))
+    }
+
     /// The `number` that is [written](Self::as_written) in `cell`. Items are counted, whatever the unit.
     pub fn in_base_units(
         &self,
@@ -91,6 +109,8 @@ impl<'a> Amounts<'a> {
 struct Survey {
     /// The decimal mark, if some amount shows it and none shows the other.
     mark: Option<Mark>,
+    /// That of the rows that are left out.
+    mark_of_others: Option<Mark>,
     /// Some amount has a fraction, so it is not in base units, and every other but zero is written in the same way.
     is_in_tokens: bool,
     places: usize,
@@ -98,17 +118,24 @@ struct Survey {
 
 impl Survey {
     fn of(file: File) -> Self {
-        let (mut shown, mut places) = ([false; 2], 0);
+        let ([mut shown, mut shown_by_totals, mut shown_by_others], mut leaves_out, mut places) =
+            ([[false; 2]; 3], false, 0);
         // For each mark that the file may turn out to have.
         let (mut has_fraction, mut has_bare) = ([false; 2], [false; 2]);
         // What is wrong with the file is reported by the pass that asked for this one.
-        _ = (file.read_amounts)(file, &mut |_, cells, shows_unit| {
+        _ = (file.read_amounts)(file, &mut |_, cells, figure| {
+            leaves_out |= figure == Figure::LeftOut;
+            let shown = match figure {
+                Figure::Amount | Figure::Count => &mut shown,
+                Figure::Total => &mut shown_by_totals,
+                Figure::LeftOut => &mut shown_by_others,
+            };
             for number in cells.iter().filter(|cell| !cell.is_nil()).filter_map(|cell| cell.number().ok()) {
                 places = places.max(number.fraction.len());
                 if let Notation::Shows(mark) = number.notation {
                     shown[mark as usize] = true;
                 }
-                if shows_unit && !number.is_zero() {
+                if figure == Figure::Amount && !number.is_zero() {
                     for mark in [Mark::Point, Mark::Comma] {
                         let is_bare =
                             number.fraction.is_empty() || number.notation == Notation::Ambiguous(mark.other());
@@ -119,10 +146,15 @@ impl Survey {
             }
             Ok(())
         });
-        let mark =
-            [Mark::Point, Mark::Comma].into_iter().find(|&mark| shown[mark as usize] && !shown[mark.other() as usize]);
+        // A total may be that of another fund's rows.
+        if !leaves_out {
+            shown = [0, 1].map(|nth| shown[nth] || shown_by_totals[nth]);
+        }
+        let [mark, mark_of_others] = [shown, shown_by_others].map(|shown| {
+            [Mark::Point, Mark::Comma].into_iter().find(|&mark| shown[mark as usize] && !shown[mark.other() as usize])
+        });
         // With no mark, an ambiguous amount is refused, and all others count alike under both.
         let nth = mark.unwrap_or(Mark::Point) as usize;
-        Self { mark, is_in_tokens: has_fraction[nth] && !has_bare[nth], places }
+        Self { mark, mark_of_others, is_in_tokens: has_fraction[nth] && !has_bare[nth], places }
     }
 }

@@ -1,7 +1,7 @@
 //! What a file of balances or of transactions has beside the rows that are compared.
 
 use super::amounts::Amounts;
-use super::lists::TokenNames;
+use super::lists::{FirstLines, TokenNames};
 use super::titles::Titles;
 use super::{File, Lists, labels, totals};
 use crate::cell::quoted;
@@ -13,12 +13,11 @@ use crate::{ImportError, Options, TitleLines, Unused, may_be_day, states_a_scale
 use foldhash::HashSet;
 use jiff::civil::Date;
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct LeftOut {
     /// The first line of each fund that is not in the lists.
-    pub unlisted_funds: BTreeMap<String, u64>,
+    pub unlisted_funds: FirstLines,
     /// Those that were taken for other funds than the one asked about, the most like it first.
     pub skipped_funds: Vec<String>,
     pub titles: TitleLines,
@@ -38,17 +37,16 @@ struct DatedTitle {
 
 impl LeftOut {
     /// Refuses a file whose totals, each with its line and label, do not add up, or that has text which the user has not named.
-    pub(super) fn check<'a, const N: usize>(
+    pub(super) fn check<const N: usize>(
         file: File,
         header: &Header<N>,
         (mut totals, amounts): (Vec<(u64, String)>, &Amounts),
-        lines_of_funds: impl Iterator<Item = (&'a String, impl Iterator<Item = u32>)>,
-        lists: Lists,
+        mut first_lines: FirstLines,
     ) -> Result<Self, ImportError> {
         totals.sort_unstable();
         totals::check(file, &Vec::from_iter(totals.iter().map(|&(line, _)| line)), amounts)?;
-        let (lines_of_funds, mut dated_titles) = (Vec::from_iter(lines_of_funds), Vec::new());
-        let titles = LazyCell::new(|| Titles::about(lines_of_funds.iter().map(|(fund, _)| fund.as_str())));
+        let (lists, mut dated_titles) = (file.lists, Vec::new());
+        let titles = LazyCell::new(|| Titles::about(first_lines.keys().map(String::as_str)));
         let ignored = Ignored::by(file.options);
         let is_harmless = |line, text: &str| {
             let Some(days) = titles.days_in(text) else { return false };
@@ -64,14 +62,13 @@ impl LeftOut {
         };
         check_outside_text(header, file.options, is_harmless, labels::unread(totals, lists), lists)?;
         drop(titles);
-        if lines_of_funds.is_empty() {
+        if first_lines.is_empty() {
             return Err(ImportError::of_file("there are no rows but totals"));
         }
         let listed: HashSet<&str> = lists.funds.iter().copied().collect();
-        let unlisted = lines_of_funds.into_iter().filter(|(fund, _)| !listed.contains(fund.as_str()));
-        let unlisted_funds = unlisted.filter_map(|(fund, lines)| Some((fund.clone(), lines.min()?.into()))).collect();
+        first_lines.retain(|fund, _| !listed.contains(fund.as_str()));
         Ok(Self {
-            unlisted_funds,
+            unlisted_funds: first_lines,
             skipped_funds: Vec::new(),
             titles: header.title_lines(),
             dated_titles,

@@ -2,11 +2,12 @@
 
 use crate::ImportError;
 use crate::cell::{self, Cell, quoted};
-use crate::names::{Names, as_typed, plain};
+use crate::names::{Names, as_typed, outline, plain};
 use corvid::{Address, Asset};
 use foldhash::HashMap;
 use ledger::{TokenRule, Tokens, TokensVersion};
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
 /// Spellings of tokens that are remembered, so that a checksum or a symbol is worked out once.
 const MAX_REMEMBERED: usize = 1 << 18;
@@ -20,10 +21,15 @@ pub struct Lists<'a> {
     pub tokens_version: TokensVersion,
 }
 
+/// That of each fund in a file.
+pub type FirstLines = BTreeMap<String, u64>;
+
 /// Numbers a file's funds in order of appearance. All spellings of a name are one fund.
 pub struct FundNames<'a> {
     registered: Names<'a, ()>,
     names: Vec<String>,
+    /// The first line of each.
+    lines: Vec<u64>,
     by_written: HashMap<String, usize>,
     /// By the registered name, or by the plain form of one that is not registered.
     by_identity: HashMap<Result<&'a str, String>, usize>,
@@ -32,14 +38,20 @@ pub struct FundNames<'a> {
 impl<'a> FundNames<'a> {
     pub fn new(lists: Lists<'a>) -> Self {
         let registered = lists.funds.iter().map(|&name| (name, ())).collect();
-        Self { registered, names: Vec::new(), by_written: HashMap::default(), by_identity: HashMap::default() }
+        Self {
+            registered,
+            names: Vec::new(),
+            lines: Vec::new(),
+            by_written: HashMap::default(),
+            by_identity: HashMap::default(),
+        }
     }
 
     pub fn knows(&self, name: &str) -> bool {
         self.by_written.contains_key(name) || !self.registered.find(name).is_empty()
     }
 
-    pub fn number(&mut self, fund: Cell) -> Result<usize, String> {
+    pub fn number(&mut self, fund: Cell, line: u64) -> Result<usize, String> {
         if let Some(&nth) = self.by_written.get(fund.text) {
             return Ok(nth);
         }
@@ -51,14 +63,27 @@ impl<'a> FundNames<'a> {
         };
         let nth = *self.by_identity.entry(identity).or_insert_with(|| {
             self.names.push(name);
+            self.lines.push(line);
             self.names.len() - 1
         });
         self.by_written.insert(written.to_owned(), nth);
         Ok(nth)
     }
 
-    pub fn into_names(self) -> Vec<String> {
-        self.names
+    /// Whether a row is of another fund than the `only` one that is asked about. A total or a note is of none.
+    pub fn is_other(&mut self, only: Option<&str>, [fund, token]: [Cell; 2], line: u64) -> bool {
+        only.is_some_and(|only| {
+            !token.text.is_empty() && self.number(fund, line).is_ok_and(|nth| self.names[nth] != only)
+        })
+    }
+
+    /// Gives each fund's name with its `rows`, which are in the order of the numbers. It notes their `first_lines`.
+    pub fn into_funds<T: Default>(self, mut rows: Vec<T>, first_lines: &mut FirstLines) -> Vec<(String, T)> {
+        for (name, line) in self.names.iter().zip(self.lines) {
+            first_lines.entry(name.clone()).and_modify(|first| *first = line.min(*first)).or_insert(line);
+        }
+        rows.resize_with(self.names.len(), T::default);
+        self.names.into_iter().zip(rows).collect()
     }
 }
 
@@ -66,6 +91,11 @@ impl<'a> FundNames<'a> {
 pub fn token_named(text: &str, tokens: &Tokens, tokens_version: TokensVersion) -> Result<Address, ImportError> {
     let found = TokenNames::new(Lists { funds: &[], tokens, tokens_version }).find(text.trim());
     found.map_err(|cause| ImportError::of_file(format!("the token {} {cause}", quoted(text))))
+}
+
+/// A cell that says nothing contradicts nothing.
+fn is_spelling(symbol: Cell, listed: &str) -> bool {
+    symbol.is_nil() || outline(cell::as_text(symbol.text)) == outline(listed)
 }
 
 pub struct TokenNames<'a> {
@@ -93,6 +123,14 @@ impl<'a> TokenNames<'a> {
             };
             if let Some(other) = meant.first().filter(|_| !meant.contains(&address)) {
                 return Err(symbol.complaint(&format!("stands for {other:#x}, but the row's token is {address:#x}")));
+            }
+            let listed = self.lists.tokens.get(&address, self.lists.tokens_version);
+            if let Some(listed) = listed.filter(|it| meant.is_empty() && !is_spelling(symbol, &it.symbol)) {
+                return Err(symbol.complaint(&format!(
+                    "is {} in the token list, for {address:#x}: correct one of them, or have the column ignored \
+                     (--ignore-columns)",
+                    quoted(&listed.symbol)
+                )));
             }
         }
         if !decimals.text.is_empty() {

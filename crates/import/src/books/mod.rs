@@ -24,13 +24,13 @@ use crate::header::{Column, Holds, same_words};
 use crate::large::{Input, map_in_parallel};
 use crate::number::TOO_LONG;
 use crate::{ImportError, Options};
-use amounts::Amounts;
+use amounts::{Amounts, Figure};
 use corvid::{Address, Asset, TokenId};
 use digits::Round;
 use foldhash::HashMap;
 use holdings::{Amount, BookEntry, Books, Break, FundBooks};
 use left_out::check_outside_text;
-use lists::{FundNames, TokenNames};
+use lists::{FirstLines, FundNames, TokenNames};
 use parking_lot::Mutex;
 use reconciliation::Class;
 use std::cell::LazyCell;
@@ -61,7 +61,7 @@ const COLUMNS: [Column; 8] = [
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct BooksFile {
-    /// In base units, under the funds' registered names.
+    /// In base units, under the funds' registered names. One that is not [asked about](Options::fund) has no rows.
     pub books: Books,
     /// What the column `as_of` says, in every row.
     pub as_of: Option<String>,
@@ -72,6 +72,7 @@ pub struct BooksFile {
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
     pub digits: DigitsCheck,
+    pub has_wallet_column: bool,
 }
 
 impl BooksFile {
@@ -113,11 +114,12 @@ impl AsOfHeading {
 struct File<'a> {
     input: Input<'a>,
     options: &'a Options,
+    lists: Lists<'a>,
     read_amounts: fn(File, &mut EachAmount) -> Result<(), ImportError>,
 }
 
-/// Takes a row's line, its cell in each column of amounts, and whether those [show the unit](shows_unit).
-type EachAmount<'a> = dyn FnMut(u64, &[Cell], bool) -> Result<(), String> + Send + 'a;
+/// Takes a row's line, its cell in each column of amounts, and what those are.
+type EachAmount<'a> = dyn FnMut(u64, &[Cell], Figure) -> Result<(), String> + Send + 'a;
 
 impl File<'_> {
     fn read<const N: usize>(
@@ -127,17 +129,24 @@ impl File<'_> {
     ) -> Result<(), ImportError> {
         self.input.read(self.options, columns, vec![each]).map(drop)
     }
+
+    /// Tells what a row's amounts are by its line, and its cells of the fund, the token and the ID.
+    fn figures(self) -> impl FnMut(u64, [Cell; 3]) -> Figure + Send {
+        let mut funds = FundNames::new(self.lists);
+        move |line, [fund, token, token_id]| match () {
+            () if fund.text.is_empty() || token.text.is_empty() => Figure::Total,
+            () if funds.is_other(self.options.fund.as_deref(), [fund, token], line) => Figure::LeftOut,
+            () if token_id.is_nil() => Figure::Amount,
+            () => Figure::Count,
+        }
+    }
 }
 
 fn read_amounts(file: File, each: &mut EachAmount) -> Result<(), ImportError> {
+    let mut figure = file.figures();
     file.read(&COLUMNS, |line, [fund, token, amount, token_id, ..]| {
-        each(line, &[amount], shows_unit(fund, token, token_id))
+        each(line, &[amount], figure(line, [fund, token, token_id]))
     })
-}
-
-/// A total does not, nor does a count of items.
-fn shows_unit(fund: Cell, token: Cell, token_id: Cell) -> bool {
-    !fund.text.is_empty() && !token.text.is_empty() && token_id.is_nil()
 }
 
 /// One row. It is kept small, since there may be millions.
@@ -159,20 +168,20 @@ pub fn books(bytes: &[u8], options: &Options, unit: Option<Unit>, lists: Lists) 
 
 /// The same for a file that may be on disk. Only its balances are held in memory.
 pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Lists) -> Result<BooksFile, ImportError> {
-    let file = File { input, options, read_amounts };
+    let file = File { input, options, lists, read_amounts };
     let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
-    let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
+    let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, file)).collect();
     let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
     let as_of_doubt = Split::in_every_row(readers.iter().map(|reader| &reader.split));
     let mut digits = DigitsCheck { long: readers.iter().map(|reader| reader.long_amounts).sum(), ..Default::default() };
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
+    let mut first_lines = FirstLines::new();
     for reader in readers {
         totals.extend(reader.totals);
-        let read = reader.funds.into_names().into_iter().zip(reader.balances);
+        let read = reader.funds.into_funds(reader.balances, &mut first_lines).into_iter();
         read.for_each(|(fund, rows)| funds.entry(fund).or_default().push(rows));
     }
-    let lines = funds.iter().map(|(fund, parts)| (fund, parts.iter().flatten().map(|row| row.line)));
-    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), lines, lists)?;
+    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), first_lines)?;
     let (wallets, places) = in_order(shared.wallets.into_inner());
     let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
         let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
@@ -188,9 +197,19 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     }
     digits.wallets = wallets;
     let assumed_unit = shared.amounts.assumed_unit();
+    let [.., wallet, _, _, _] = header.places;
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
-    Ok(BooksFile { books, as_of, as_of_heading, as_of_doubt, left_out, assumed_unit, digits })
+    Ok(BooksFile {
+        books,
+        as_of,
+        as_of_heading,
+        as_of_doubt,
+        left_out,
+        assumed_unit,
+        digits,
+        has_wallet_column: wallet.is_some(),
+    })
 }
 
 /// What all readers of a file must agree on.
@@ -205,6 +224,7 @@ struct Shared<'a> {
 /// One thread's rows.
 struct Reader<'a> {
     shared: &'a Shared<'a>,
+    options: &'a Options,
     funds: FundNames<'a>,
     tokens: TokenNames<'a>,
     /// The last wallet as it was written, and its number, since a wallet's rows mostly stand together.
@@ -245,10 +265,10 @@ impl Split {
 }
 
 impl<'a> Reader<'a> {
-    fn new(shared: &'a Shared<'a>, lists: Lists<'a>) -> Self {
+    fn new(shared: &'a Shared<'a>, File { options, lists, .. }: File<'a>) -> Self {
         let (last_wallet, balances, totals, long_amounts, split) = Default::default();
         let (funds, tokens) = (FundNames::new(lists), TokenNames::new(lists));
-        Self { shared, funds, tokens, last_wallet, balances, totals, long_amounts, split }
+        Self { shared, options, funds, tokens, last_wallet, balances, totals, long_amounts, split }
     }
 
     fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 8]) -> Result<(), String> + Send {
@@ -262,7 +282,10 @@ impl<'a> Reader<'a> {
             self.totals.push((line, label.trim().into()));
             return Ok(());
         }
-        let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
+        if self.funds.is_other(self.options.fund.as_deref(), [fund, token], line) {
+            return Ok(());
+        }
+        let (nth, token) = (self.funds.number(fund, line)?, self.tokens.identify(token, symbol, decimals)?);
         let first = self.shared.as_of.get_or_init(|| as_of.text.to_owned());
         if !is_same(first, as_of.text) {
             let (now, first) = (quoted(as_of.text), quoted(first));

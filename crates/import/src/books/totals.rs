@@ -24,14 +24,14 @@ pub fn check(file: File, lines: &[u64], amounts: &Amounts) -> Result<(), ImportE
 fn check_column(file: File, lines: &[u64], amounts: &Amounts, column: usize) -> Result<bool, ImportError> {
     let (places, mut has_more) = (amounts.places(), false);
     let (mut totals, mut recent, mut all, mut has_rows) = (Vec::new(), Amount::ZERO, Amount::ZERO, false);
-    (file.read_amounts)(file, &mut |line, cells, _| {
+    (file.read_amounts)(file, &mut |line, cells, figure| {
         let amount = cells[column];
         has_more = cells[column + 1..].iter().any(|cell| cell.is_present);
         if amount.is_nil() {
             return Ok(());
         }
         let exact = || {
-            let number = amounts.as_written(amount)?;
+            let number = amounts.as_term(amount, figure)?;
             amount.parse(|_| number.scaled(places)?.ok_or(TOO_LONG))
         };
         if lines.binary_search(&line).is_ok() {

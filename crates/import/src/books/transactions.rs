@@ -1,7 +1,7 @@
 //! The transactions file: a client's record of what each fund received and paid.
 
-use super::amounts::Amounts;
-use super::lists::{FundNames, TokenNames};
+use super::amounts::{Amounts, Figure};
+use super::lists::{FirstLines, FundNames, TokenNames};
 use super::unit::{Difference, Small, is_telling};
 use super::{
     DECIMALS, EachAmount, File, LeftOut, Lists, SYMBOL, TOKEN, TOKEN_ID, Unit, UnitCheck, WALLET, digits, is_total,
@@ -56,6 +56,7 @@ pub struct TransactionsFile {
     pub funds: BTreeMap<String, Vec<Entry>>,
     pub left_out: LeftOut,
     pub doubts: Doubts,
+    pub has_wallet_column: bool,
 }
 
 /// What the file alone cannot show.
@@ -111,26 +112,28 @@ pub fn transactions(
     conventions: &Conventions,
     lists: Lists,
 ) -> Result<TransactionsFile, ImportError> {
-    let file = File { input, options, read_amounts };
+    let file = File { input, options, lists, read_amounts };
     let shared = Shared { file, conventions, amounts: Amounts::new(file, conventions.unit), order: OnceLock::new() };
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
     let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
     let long_amounts = readers.iter().map(|reader| reader.long_amounts).sum();
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Entry>>::new());
+    let mut first_lines = FirstLines::new();
     for reader in readers {
         totals.extend(reader.totals);
-        let read = reader.funds.into_names().into_iter().zip(reader.entries);
+        let read = reader.funds.into_funds(reader.entries, &mut first_lines).into_iter();
         read.for_each(|(fund, mut rows)| funds.entry(fund).or_default().append(&mut rows));
     }
-    let first_lines = funds.iter().map(|(fund, rows)| (fund, rows.iter().map(|row| row.line)));
-    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), first_lines, lists)?;
+    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), first_lines)?;
     map_in_parallel(input.threads(), funds.values_mut(), |rows| rows.sort_unstable_by_key(Entry::place));
     let tokens = TokenNames::new(lists);
     let is_silent = |row: &&Entry| !tokens.has_two_units(row.asset) || !is_telling(&row.amount);
     let in_doubt = funds.iter().filter(|_| shared.amounts.assumed_unit() == Some(Unit::Base));
     let silent_rows =
         in_doubt.map(|(fund, rows)| (fund.clone(), rows.iter().filter(is_silent).count() as u64)).collect();
+    let [.., wallet] = header.places;
     Ok(TransactionsFile {
+        has_wallet_column: wallet.is_some(),
         funds,
         left_out,
         doubts: Doubts {
@@ -143,8 +146,9 @@ pub fn transactions(
 }
 
 fn read_amounts(file: File, each: &mut EachAmount) -> Result<(), ImportError> {
+    let mut figure = file.figures();
     file.read(&COLUMNS, |line, [fund, _, token, token_id, amount, debit, credit, ..]| {
-        each(line, &[amount, debit, credit], super::shows_unit(fund, token, token_id))
+        each(line, &[amount, debit, credit], figure(line, [fund, token, token_id]))
     })
 }
 
@@ -157,13 +161,18 @@ struct Shared<'a> {
 }
 
 impl Shared<'_> {
-    /// The one that the user states, or else that some date shows and none contradicts.
+    /// The one that the user states, or else that the date of some compared row shows and none contradicts.
     fn date_order(&self) -> Option<DateOrder> {
         let survey = || {
-            let mut shown = [None; 2];
+            let (mut shown, mut figure) = ([None; 2], self.file.figures());
             // What is wrong with the file is reported by the pass that asked for this one.
-            _ = self.file.read(&COLUMNS, |_, [_, date, ..]| {
-                Written::parse(date.text).iter().flat_map(Written::shows).for_each(|it| shown[it as usize] = Some(it));
+            _ = self.file.read(&COLUMNS, |line, [fund, date, token, token_id, ..]| {
+                if matches!(figure(line, [fund, token, token_id]), Figure::Amount | Figure::Count) {
+                    Written::parse(date.text)
+                        .iter()
+                        .flat_map(Written::shows)
+                        .for_each(|it| shown[it as usize] = Some(it));
+                }
                 Ok(())
             });
             shown[0].xor(shown[1])
@@ -202,7 +211,10 @@ impl<'a> Reader<'a> {
             self.totals.push((line, label.trim().into()));
             return Ok(());
         }
-        let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
+        if self.funds.is_other(self.shared.file.options.fund.as_deref(), [fund, token], line) {
+            return Ok(());
+        }
+        let (nth, token) = (self.funds.number(fund, line)?, self.tokens.identify(token, symbol, decimals)?);
         let asset = self.tokens.asset(token, token_id)?;
         let ((date, when), (amount, paid)) =
             (self.date(date)?, self.signed(asset, [amount, debit, credit, direction])?);

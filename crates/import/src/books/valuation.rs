@@ -2,13 +2,17 @@
 
 use super::lists::TokenNames;
 use super::{DECIMALS, Lists, SYMBOL, TOKEN_ID};
-use crate::cell::{self, Cell};
-use crate::header::{Column, Holds, same_words};
+use crate::beside::{OF_EXCLUDED, OF_PRICES};
+use crate::cell::{self, Cell, argument, quoted};
+use crate::dates::Written;
+use crate::header::{Column, Holds, is_unit, same_words};
 use crate::number::{Mark, Notation, Number, TOO_LONG};
+use crate::quantities::is_currency;
 use crate::table::read_rows;
-use crate::{ImportError, Options, Unused};
+use crate::{ImportError, Options, Unused, may_be_day, states_a_scale};
 use corvid::Asset;
 use foldhash::{HashMap, HashSet};
+use jiff::civil::Date;
 use reconciliation::Money;
 
 /// Unlike the books, these files have no wallet that `Address` could head.
@@ -34,14 +38,15 @@ const PRICES: [Column; 7] = [
 const EXCLUDED: [Column; 5] =
     [TOKEN.of(Holds::Addresses), TOKEN_ID, SYMBOL, DECIMALS, Column::optional("reason", &["reason", "note"])];
 
-/// The price of a whole token, or of an item. One whose cell is empty has none.
+/// The price of a whole token, or of an item. One whose cell is empty has none. Any date must be the bound's `day`.
 pub fn prices(
     bytes: &[u8],
     (options, unused): (&Options, &Unused),
+    day: Option<Date>,
     lists: Lists,
 ) -> Result<HashMap<Asset, Option<Money>>, ImportError> {
-    let (options, mut shown, mut first_currency) = (&options.beside(unused, "prices:", &PRICES), [None; 2], None);
-    let header = read_rows(bytes, options, &PRICES, |_, [.., price]| {
+    let (options, mut shown, mut first_currency) = (&options.beside(unused, OF_PRICES, &PRICES), [None; 2], None);
+    let mut header = read_rows(bytes, options, &PRICES, |_, [.., price]| {
         if let Ok(Number { notation: Notation::Shows(mark), .. }) = price.number() {
             shown[mark as usize] = Some(mark);
         }
@@ -49,13 +54,14 @@ pub fn prices(
     })?;
     let titles = super::titles::Titles::about(["price", "prices"].into_iter());
     let is_harmless = |_, text: &str| titles.days_in(text).is_some_and(|days| days.is_empty());
+    header.scales.retain(|text| !is_harmless(header.row.line, text));
+    let [.., date_heading, heading] = header.texts(&header.row);
     super::check_outside_text(&header, options, is_harmless, std::iter::empty(), lists)?;
     let (mut tokens, mut prices) = (TokenNames::new(lists), HashMap::default());
-    read_rows(bytes, options, &PRICES, |_, [token, token_id, symbol, decimals, currency, _, price]| {
-        if !price.is_nil()
-            && !is_same_currency(first_currency.get_or_insert_with(|| currency.text.to_owned()), currency.text)
-        {
-            return Err(currency.complaint("is not that of the lines above: give all prices in one"));
+    read_rows(bytes, options, &PRICES, |_, [token, token_id, symbol, decimals, currency, date, price]| {
+        if !price.is_nil() {
+            check_currency(currency, first_currency.get_or_insert_with(|| currency.text.to_owned()), heading)?;
+            check_date(date, day, date_heading)?;
         }
         let token = tokens.identify(token, symbol, decimals)?;
         let asset = tokens.asset(token, token_id)?;
@@ -66,6 +72,50 @@ pub fn prices(
         }
     })?;
     Ok(prices)
+}
+
+/// A row's currency must be that of the `first` row, and any that the prices' `heading` ends in.
+fn check_currency(currency: Cell, first: &str, heading: &str) -> Result<(), String> {
+    let code = |text| match text {
+        "US$" => "USD",
+        "€" => "EUR",
+        "£" => "GBP",
+        other => other,
+    };
+    let is_dollar = |text: &str| text.contains('$') || (text.len() == 3 && text.ends_with('D'));
+    let rest = heading.trim_matches(|it: char| !it.is_alphanumeric() && !is_unit(it));
+    let fits = match rest.get(rest.len().saturating_sub(3)..).filter(|it| is_currency(it)) {
+        _ if currency.is_nil() => true,
+        _ if rest.ends_with('$') => is_dollar(currency.text) || same_words(currency.text, "usd"),
+        Some(headed) if currency.text == "$" => same_words(headed, "usd"),
+        headed => headed.is_none_or(|headed| is_same_currency(headed, code(currency.text))),
+    };
+    if !is_same_currency(first, currency.text) {
+        Err(currency.complaint("is not that of the lines above: give all prices in one"))
+    } else if states_a_scale(currency.text) {
+        Err(currency.complaint("gives the prices a scale: write each in full"))
+    } else if !fits {
+        Err(currency.complaint(&format!("is not that of the heading {}: correct one of them", quoted(heading))))
+    } else {
+        Ok(())
+    }
+}
+
+/// Any time of the day will do.
+fn check_date(date: Cell, day: Option<Date>, heading: &str) -> Result<(), String> {
+    let doubt = match (Written::parse(date.text), day) {
+        _ if date.is_nil() => return Ok(()),
+        (Ok(it), _) if it.is_ambiguous() => "could have its day or its month first: write it as 2026-12-31".into(),
+        (Ok(it), Some(day)) if it.may_be_on(day) => return Ok(()),
+        (Err(_), Some(day)) if may_be_day(date.text, day) => return Ok(()),
+        (_, Some(day)) => format!("is not the bound's day, {day}: give the prices of that day"),
+        (_, None) => "cannot be checked, since the bound has no date".into(),
+    };
+    Err(date.complaint(&format!(
+        "{doubt}. Or, if these will do, have their dates ignored \
+         (--ignore-columns {})",
+        argument(&[OF_PRICES, heading].concat().replace(',', " "))
+    )))
 }
 
 /// Markets write a currency's hundredth with a small last letter, as in `GBp` and `ZAc`.
@@ -98,7 +148,7 @@ pub fn excluded(
     lists: Lists,
 ) -> Result<HashSet<Asset>, ImportError> {
     let (mut tokens, mut excluded) = (TokenNames::new(lists), HashSet::default());
-    let options = options.beside(unused, "exclude:", &EXCLUDED);
+    let options = options.beside(unused, OF_EXCLUDED, &EXCLUDED);
     read_rows(bytes, &options, &EXCLUDED, |_, [token, token_id, symbol, decimals, _]| {
         // Such tokens often borrow another's symbol. So one names no token here, and is not checked against the address.
         if cell::hex_digits(token.text).is_none() {

@@ -18,7 +18,7 @@ const MINUSES: [char; 6] = ['-', '\u{2212}', '\u{2013}', '(', '\u{25b2}', '\u{25
 
 #[derive(Clone)]
 pub struct NumberFormat {
-    /// The last that has it.
+    /// One that has it.
     pub line: u64,
     code: String,
     /// Whether its digits and sign alone make another number.

@@ -1,23 +1,24 @@
 //! The rows of an .xlsx workbook, read one cell at a time.
 
+mod conditional;
 mod formats;
+mod other_sheets;
 mod remarks;
 mod survey;
 
 pub use formats::NumberFormat;
 
-use crate::cell::{NO_RESULT, argument, quoted};
+use crate::cell::{NO_RESULT, quoted};
 use crate::header::{Column, Header, Holds, Nearest, Shape};
-use crate::scales::statements;
 use crate::table::{Row, Rows, check_width};
 use crate::text::MAX_ROW_BYTES;
 use crate::{ImportError, Options};
 use admission::{Metered, checkpoint};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use conditional::Area;
 use jiff::civil::Date;
 use reconciliation::transactions::DAY_MS;
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::Cursor;
 use survey::Survey;
@@ -30,9 +31,6 @@ const MAX_UNPACKED_BYTES: u64 = 512 << 20;
 
 /// Each sheet is searched for the header.
 const MAX_SHEETS: usize = 256;
-
-/// So many rows of each other sheet are searched for a scale. A later note speaks of that sheet's own rows.
-const COVER_ROWS: usize = 200;
 
 type File<'a> = Metered<Cursor<&'a [u8]>>;
 
@@ -63,25 +61,30 @@ impl<'a> Workbook<'a> {
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
-        let remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
-        let formats = self.place_of(&name).map(|nth| self.survey.formats(nth)).unwrap_or_default();
-        // A table that asks for no column in particular is read as its cells stand.
-        let scales = if N == 0 { Vec::new() } else { self.scales_around(&name)? };
+        let (remarks, place) = (self.remarks(&name), self.place_of(&name));
+        let scales = match N {
+            // A table that asks for no column in particular is read as its cells stand.
+            0 => Vec::new(),
+            _ if options.doubts_other_sheets() => self.text_around(&name, columns, options)?,
+            _ => self.scales_around(&name)?,
+        };
         let mut sheet = self.sheet(&name)?;
         let mut nearest = Nearest::default();
         let header =
             Header::find(&mut sheet, columns, options, &mut nearest)?.ok_or_else(|| nearest.refusal(columns))?;
-        let has_amounts =
-            |place| columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)));
-        let of_amounts =
-            Vec::from_iter(formats.iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line));
-        if of_amounts.iter().map(|it| it.code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
+        let of_amounts = |Area { places, lines }| {
+            let mut amounts = columns.iter().zip(header.places).filter(|it| it.0.holds == Holds::Amounts);
+            let line = *lines.start().max(&(header.row.line + 1));
+            (lines.contains(&line) && amounts.any(|it| it.1.is_some_and(|it| places.contains(&it)))).then_some(line)
+        };
+        let formats = place.map(|nth| sheet.survey.formats(nth, of_amounts)).unwrap_or_default();
+        if formats.iter().map(|(code, _)| code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
             return Err(ImportError::at(
                 header.row.line,
                 "the amounts' number formats pass 1 MiB: give them one format",
             ));
         }
-        let formats = of_amounts.iter().filter_map(|it| NumberFormat::parse(&it.code, it.last_line)).collect();
+        let formats = formats.iter().filter_map(|(code, line)| NumberFormat::parse(code, *line)).collect();
         let header = Header { remarks, formats, scales, ..header };
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {
@@ -102,12 +105,15 @@ impl<'a> Workbook<'a> {
         let worksheets = self.xlsx.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
         let names: Vec<String> = worksheets.map(|sheet| sheet.name.clone()).collect();
         let list = |names: &[String]| names.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", ");
-        if let Some(name) = &options.sheet {
+        if let Some(name) = options.own_sheet() {
             let absent = || ImportError::of_file(format!("there is no sheet {}, only {}", quoted(name), list(&names)));
-            return names.contains(name).then(|| name.clone()).ok_or_else(absent);
+            return names.iter().find(|it| *it == name).cloned().ok_or_else(absent);
         }
         if names.len() > MAX_SHEETS {
-            return Err(ImportError::of_file(format!("there are over {MAX_SHEETS} sheets: name one (--sheet)")));
+            return Err(ImportError::of_file(format!(
+                "there are over {MAX_SHEETS} sheets: name one ({})",
+                options.naming_sheet(&names[0])
+            )));
         }
         if names.iter().enumerate().any(|(nth, name)| names[..nth].contains(name)) {
             return Err(damaged("two sheets have one name"));
@@ -121,50 +127,33 @@ impl<'a> Workbook<'a> {
             }
         }
         if tables.len() > 1 {
-            let cause = format!("the sheets {} each have a table: name the sheet to read (--sheet)", list(&tables));
+            let (all, option) = (list(&tables), options.naming_sheet(&tables[0]));
+            let cause =
+                format!("the sheets {all} each have a table: name the sheet to read, as for the first ({option})");
             return Err(ImportError::of_file(cause));
         }
         let missing = nearest.refusal(columns);
         let name = tables.pop().ok_or_else(|| missing.clone())?;
         if self.xlsx.sheets_metadata().iter().any(|sheet| sheet.name == name && sheet.visible != SheetVisible::Visible)
         {
-            let (missing, name) = (missing.cause, quoted(&name));
+            let (missing, option, name) = (missing.cause, options.naming_sheet(&name), quoted(&name));
             return Err(ImportError::of_file(format!(
-                "in the sheets that can be seen, {missing}. {name} is hidden: name it (--sheet) if it is the one to read"
+                "in the sheets that can be seen, {missing}. {name} is hidden: name it ({option}) if it is the one to read"
             )));
         }
-        match others.first() {
+        match others.first().filter(|_| !options.doubts_other_sheets()) {
             Some(other) => Err(ImportError::of_file(format!(
                 "the sheet {} is not read, and could have more rows or change what they mean, as \"in thousands\" would. \
-                 If it does not, name the sheet to read (--sheet {})",
+                 If it does not, name the sheet to read ({})",
                 quoted(other),
-                argument(&name)
+                options.naming_sheet(&name)
             ))),
             None => Ok(name),
         }
     }
 
-    /// What states a scale in the name of the sheet that is `read`, or on another sheet.
-    fn scales_around(&mut self, read: &str) -> Result<Vec<String>, ImportError> {
-        let names =
-            self.xlsx.sheets_metadata().iter().filter(|it| it.visible == SheetVisible::Visible && it.name != read);
-        let (mut found, mut row) = (Vec::from_iter(statements(read)), Row::default());
-        for name in BTreeSet::from_iter(names.take(MAX_SHEETS).map(|it| it.name.clone())) {
-            let mut remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
-            // The user has passed this sheet over, so a fault in it is no reason to refuse the table.
-            let Ok(mut sheet) = self.sheet(&name) else { continue };
-            for _ in 0..COVER_ROWS {
-                match sheet.next(&mut row) {
-                    // A longer row is part of another table, whose headings and comments speak only of it.
-                    Ok(true) if row.values().nth(2).is_some() => remarks.clear(),
-                    Ok(true) => found.extend(row.values().flat_map(statements)),
-                    Ok(false) | Err(_) => break,
-                }
-            }
-            found.extend(remarks.iter().flat_map(|it| statements(it)));
-        }
-        checkpoint()?;
-        Ok(found)
+    fn remarks(&self, name: &str) -> Vec<String> {
+        self.place_of(name).map(|nth| self.survey.remarks(nth)).unwrap_or_default()
     }
 
     fn holds_anything(&mut self, name: &str) -> Result<bool, ImportError> {
@@ -181,7 +170,7 @@ impl<'a> Workbook<'a> {
         let hidden = self.place_of(name).map_or(&[][..], |nth| self.survey.hidden_lines(nth));
         let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
         let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
-        Ok(Sheet { cells, next, bytes: 0, hidden, is_uncalculated: self.survey.asks_for_calculation })
+        Ok(Sheet { cells, next, bytes: 0, hidden, survey: &self.survey })
     }
 }
 
@@ -192,7 +181,7 @@ pub struct Sheet<'a, 'file> {
     bytes: u64,
     /// The lines of hidden rows, in order.
     hidden: &'a [u32],
-    is_uncalculated: bool,
+    survey: &'a Survey,
 }
 
 impl Rows for Sheet<'_, '_> {
@@ -203,7 +192,7 @@ impl Rows for Sheet<'_, '_> {
         row.numeric.clear();
         while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
             checkpoint()?;
-            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.is_uncalculated));
+            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.survey.asks_for_calculation));
             if !text.is_empty() {
                 let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
                 self.bytes += (gap + text.len()) as u64;

@@ -1,5 +1,6 @@
 //! One pass over a workbook's XML, for what calamine would not notice or does not tell.
 
+use super::conditional::{Area, Conditional, Format, Rules};
 use super::remarks::Remarks;
 use super::{MAX_UNPACKED_BYTES, damaged, too_large};
 use crate::ImportError;
@@ -27,6 +28,7 @@ pub struct Survey {
     /// The styles of each file's numbers.
     styled: HashMap<String, Styled>,
     styles: Styles,
+    conditional: HashMap<String, Vec<Rules>>,
     /// What each file says outside any cell.
     remarks: HashMap<String, Vec<String>>,
     /// The files that each list of relationships names. That of `sheet1.xml` is `sheet1.xml.rels`.
@@ -43,11 +45,12 @@ impl Survey {
         for nth in 0..archive.len() {
             let part = archive.by_index(nth).map_err(damaged)?;
             let (file, mut part) = (file_name(&String::from_utf8_lossy(part.name_raw())), Metered(part).take(left + 1));
-            let (mut rows, mut remarks) = Default::default();
-            survey.add(&mut part, &file, &mut rows, &mut remarks)?;
+            let (mut rows, mut remarks, mut conditional) = Default::default();
+            survey.add(&mut part, &file, (&mut rows, &mut remarks, &mut conditional))?;
             io::copy(&mut part, &mut io::sink()).map_err(damaged)?;
             left = part.limit().checked_sub(1).ok_or_else(too_large)?;
             survey.remarks.entry(file.clone()).or_default().extend(remarks.found);
+            survey.conditional.entry(file.clone()).or_default().extend(conditional.found);
             survey.styled.entry(file.clone()).or_default().append(&mut rows.styled);
             survey.hidden.entry(file).or_default().extend(rows.hidden);
         }
@@ -73,13 +76,24 @@ impl Survey {
         files.into_iter().filter_map(|file| self.remarks.get(file)).flatten().cloned().collect()
     }
 
-    /// Those that the `nth` sheet's numbers have, leaving out the usual ones that have no code of their own.
-    pub fn formats(&self, nth: usize) -> Vec<FormatInUse> {
+    /// The codes of the formats that the `nth` sheet's numbers have or may be given, each with the line that `line_in` gives for
+    /// their cells. It leaves out the cells for which that gives none, and the usual formats that have no code of their own.
+    pub fn formats(&self, nth: usize, line_in: impl Fn(Area) -> Option<u64>) -> Vec<(Arc<str>, u64)> {
         let styled = self.file(nth).and_then(|file| self.styled.get(file)).into_iter().flatten();
-        let in_use = |(&(place, style), &line): (&(u32, u32), &u32)| {
-            Some(FormatInUse { place: place as usize, code: self.styles.code(style)?, last_line: line.into() })
+        let own = styled.filter_map(|(&(place, style), &line)| {
+            let (place, line) = (place as usize, line.into());
+            self.styles.code(style).zip(line_in(Area { places: place..=place, lines: line..=line }))
+        });
+        let mut conditional = BTreeMap::new();
+        for rules in self.file(nth).and_then(|file| self.conditional.get(file)).into_iter().flatten() {
+            let Some(line) = rules.areas().find_map(&line_in) else { continue };
+            rules.formats.iter().for_each(|format| _ = conditional.entry(format).or_insert(line));
+        }
+        let code = |format: &Format| match format {
+            Format::Listed(nth) => self.styles.differential.get(*nth)?.clone(),
+            Format::Code(code) => Some(code.clone()),
         };
-        styled.filter_map(in_use).collect()
+        own.chain(conditional.into_iter().filter_map(|(format, line)| Some((code(format)?, line)))).collect()
     }
 
     fn file(&self, nth: usize) -> Option<&String> {
@@ -87,7 +101,12 @@ impl Survey {
     }
 
     /// Reads a part for as long as it is XML. calamine gets no further.
-    fn add(&mut self, part: impl Read, file: &str, rows: &mut Rows, remarks: &mut Remarks) -> Result<(), ImportError> {
+    fn add(
+        &mut self,
+        part: impl Read,
+        file: &str,
+        (rows, remarks, conditional): (&mut Rows, &mut Remarks, &mut Conditional),
+    ) -> Result<(), ImportError> {
         let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
         (xml.config_mut().check_end_names, xml.config_mut().expand_empty_elements) = (false, true);
         loop {
@@ -99,6 +118,7 @@ impl Survey {
             };
             rows.add(&event)?;
             remarks.add(&event);
+            conditional.add(&event);
             self.styles.add(&event);
             let Event::Start(element) = event else { continue };
             self.definitions.add(&element)?;
@@ -134,19 +154,13 @@ fn file_name(path: &str) -> String {
     path.rsplit(['/', '\\']).next().unwrap_or(path).to_lowercase()
 }
 
-fn attribute<'a>(element: &'a BytesStart<'_>, name: &str) -> Option<Cow<'a, str>> {
+pub fn attribute<'a>(element: &'a BytesStart<'_>, name: &str) -> Option<Cow<'a, str>> {
     let mut all = element.attributes();
     all.with_checks(false).flatten().filter(|it| it.key.local_name().as_ref() == name).last().map(|it| it.value)
 }
 
 fn is_set(element: &BytesStart<'_>, name: &str) -> bool {
     attribute(element, name).is_some_and(|value| matches!(&*value, "1" | "true"))
-}
-
-pub struct FormatInUse {
-    pub place: usize,
-    pub code: Arc<str>,
-    pub last_line: u64,
 }
 
 /// For a column's place and a style, the last line on which a number has them.
@@ -158,6 +172,8 @@ struct Styles {
     /// The ID of each style's number format.
     formats: Vec<u32>,
     codes: HashMap<u32, Arc<str>>,
+    /// The code of each style that conditional formatting can apply, if it has one.
+    differential: Vec<Option<Arc<str>>>,
     /// Named styles and conditional formats have the same elements in other lists.
     is_in_list: bool,
 }
@@ -173,6 +189,10 @@ impl Styles {
                 "numFmt" if self.is_in_list => {
                     self.codes.extend(attribute(element, "formatCode").map(|code| (id(element), unescaped(&code))));
                 }
+                "dxf" => self.differential.push(None),
+                "numFmt" if let Some(last) = self.differential.last_mut() => {
+                    *last = attribute(element, "formatCode").map(|code| unescaped(&code));
+                }
                 name => self.is_in_list |= is_list(name),
             },
             _ => {}
@@ -187,7 +207,7 @@ impl Styles {
     }
 }
 
-fn unescaped(text: &str) -> Arc<str> {
+pub fn unescaped(text: &str) -> Arc<str> {
     quick_xml::escape::unescape(text).unwrap_or(text.into()).into()
 }
 
@@ -245,7 +265,7 @@ impl Rows {
 }
 
 /// That of a cell such as `AB7`, counted from 1.
-fn column_of(cell: &str) -> u32 {
+pub fn column_of(cell: &str) -> u32 {
     let letters = cell.bytes().take_while(u8::is_ascii_alphabetic).map(|it| it.to_ascii_uppercase() - b'A' + 1);
     letters.fold(0, |column, letter| column.saturating_mul(26).saturating_add(letter.into()))
 }
@@ -272,7 +292,7 @@ impl Definitions {
         if matches!(name.as_ref(), "name" | "numFmt" | "Relationship") {
             self.copied_bytes = self.copied_bytes.max(element.len() as u64);
         }
-        let kept = ["xf", "font", "fill", "border", "sheet", "definedName", "Relationship"];
+        let kept = ["xf", "font", "fill", "border", "dxf", "cfRule", "sheet", "definedName", "Relationship"];
         self.count += u64::from(kept.contains(&name.as_ref()));
         if self.count * (Self::BYTES + 2 * self.copied_bytes) > MAX_UNPACKED_BYTES {
             return Err(too_many_definitions());

@@ -24,6 +24,9 @@ fn a_column_has_the_type_that_its_values_show_and_every_digit() {
         ("n\n1\nNULL", "n numeric: 1 NULL"),
         ("Block\n7", "block bigint: 7"),
         ("code\n12\n007", "code text: 12 007"),
+        ("code\n=\"0012\"\n'12\n'007", "code text: 0012 12 007"),
+        ("n\n'12\n=\"450\"", "n numeric: 12 450"),
+        ("name\n't Hooft", "name text: 't Hooft"),
         ("n\n9\n10\n00", "n numeric: 9 10 00"),
         ("a\nFund 9\nTK10\nINV 11\nfund-0001", "a text: Fund 9 TK10 INV 11 fund-0001"),
         ("a\n1000 Cash\n1000 Cash\n2000 Loans", "a text: 1000 Cash 1000 Cash 2000 Loans"),
@@ -217,7 +220,7 @@ fn a_total_is_told_by_an_exact_label_or_by_its_figures() {
         ("Oak,100000000000000000000 Elm,3 Yew,-100000000000000000000 Ash,4 Net,7", &[6]),
         ("Oak,18 Total_Return,18 Elm,18", &[]),
         ("Oak,0 Elm,0 ,0", &[]),
-        ("Oak,1 Elm,2 ,3 Yew,4", &[]),
+        ("Oak,1 Elm,2 ,3 Yew,4", &[4]),
         ("2026-01-31,1 2026-02-28,2 Year,3", &[4]),
         (&format!("{MIXED_CASE},1 {MIXED_CASE},5 Total,6"), &[4]),
     ] {
@@ -300,6 +303,69 @@ fn a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance() {
         let day = |third: u32| format!("2025-01-01,100,Fee\n2025-01-01,200,Fee\n2025-01-01,{third}00,{memo}\n");
         assert!(totals(&format!("date,amount,memo\n{}", String::from_iter((1..40).map(day)))).is_empty(), "{memo}");
     }
+    for lowest in [1, -9] {
+        let row = |nth: i64| {
+            format!("{}00,{}\n", lowest + nth * nth % 1009 % 19, ["Fee", "", "Fee refund"][nth as usize % 3])
+        };
+        assert!(
+            totals(&format!("amount::numeric,memo\n{}", String::from_iter((0..1000).map(row)))).is_empty(),
+            "{lowest}"
+        );
+    }
+}
+
+#[test]
+fn a_row_that_is_the_sum_of_those_just_above_it_needs_the_users_choice() {
+    let long = String::from_iter((1..=40).map(|nth| format!("Oak,{},2025 ", 100 + nth * nth)));
+    for (rows, line) in [
+        ("Ash,7,2025 Oak,100,2025 Elm,250,2025 Europe,350,2025 Yew,4,2025", 5),
+        ("Ash,7,2025 Oak,100.50,2025 Elm,200.25,2025 Europe,300.76, Yew,4,2025", 5),
+        ("Ash,7,1 Oak,-5,2 Elm,25,3 Europe,20,4 Yew,4,5", 5),
+        ("Ash,7,2 Oak,100,5 Elm,250,8 ,350,6.5 Yew,4,1", 5),
+        ("Ash,7,2025 Oak,900,2025 Oak_Total,900,2025 Yew,4,2025", 4),
+        ("Ash,7,2025 Oak,100,2025 Elm,250,2025 Europe,350,2025", 5),
+        (&format!("{long}Ash,1200.15,2025 Elm,34.52,2025 Europe,1234.67,2025 Yew,4,2025"), 44),
+        (&format!("{long}Europe,26140,2025 Yew,4,2025"), 42),
+        (&format!("Ash,7,2025 Europe,, {long}Sum,26140,2025 Yew,4,2025"), 44),
+    ] {
+        assert_eq!(totals(&format!("Fund,Value,Other\n{}", rows.replace(' ', "\n"))), [line], "{rows}");
+    }
+    for file in ["n\n1\n2\n3\n4", "no,name,value\n1,A,10\n2,B,20\n3,,45\n4,D,11", "a,b,c\nA,1,9\nB,2,5\nC,3,7\nD,8,3"] {
+        assert!(totals(file).is_empty(), "{file}");
+    }
+}
+
+#[test]
+fn several_subtotals_are_dropped_only_if_a_labelled_total_shows_that_they_are_none_of_its_terms() {
+    let groups = "fund,asset,value\nOak,A,900\nOak,B,350\nOak Total,,1250\nYew,A,70\nYew Total,,70";
+    assert_eq!(totals(&format!("{groups}\nGrand Total,,1320")), [4, 6, 7]);
+    assert_eq!(totals("fund,value\nOak,100\nElm,200\nAsh,300\nYew,50\nTotal,650"), [6]);
+    let group = |nth: u32| format!("Oak,{nth}00\nElm,200\nEurope,{}00\n", nth + 2);
+    let long = format!("fund,value\n{}", String::from_iter((10..40).map(group)));
+    for file in [groups, &long, "Fund,Value\nOak,1\nElm,2\nEurope,3\nYew,4\nAsh,5\nAsia,9"] {
+        let read = |total_row| import::any_table(file.as_bytes(), &Options::default(), total_row);
+        for total_row in [None, Some(TotalRow::Drop)] {
+            assert!(read(total_row).unwrap_err().cause.contains("maybe by chance"), "{file}");
+        }
+        assert_eq!(read(Some(TotalRow::Keep)).unwrap().rows, file.lines().count() - 1);
+    }
+}
+
+#[test]
+fn a_comma_in_a_heading_is_no_delimiter_where_the_rows_show_another() {
+    for file in [
+        "Symbol;Price, USD\nA;1,5\nB;2,25",
+        "Symbol\tPrice, USD\nA\t1,5\nB\t2,25",
+        "Symbol;\"Price, USD\"\nA;1,5\nB;2,25",
+    ] {
+        assert_eq!(read(file).unwrap(), ["symbol text: A B", "price_usd numeric: 1.5 2.25"], "{file}");
+    }
+    assert_eq!(read("Symbol;Price, USD\nA;1\nB;2,25").unwrap()[1], "price_usd numeric: 1 2.25");
+    assert_eq!(read("Fund,\"Desk;Room\"\nOak,\"a;b\"").unwrap()[0], "fund text: Oak");
+    let either = "Name, first;Desk\nLee, Ann;Rates";
+    assert_refused(own_table(either), 1, "sep=;");
+    assert_eq!(read(&format!("sep=;\n{either}")).unwrap(), ["name_first text: Lee, Ann", "desk text: Rates"]);
+    assert_eq!(read(&format!("sep=,\n{either}")).unwrap()[0], "name text: Lee");
 }
 
 #[test]
@@ -325,6 +391,6 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
 }
 
 #[test]
-fn known_issue_a_subtotal_among_the_rows_is_not_seen_without_an_exact_label() {
-    assert!(totals("Fund,Value\nOak,1\nElm,2\nEurope,3\nYew,4\nAsh,5\nAsia,9").is_empty());
+fn known_issue_a_subtotal_above_its_rows_is_not_seen_without_an_exact_label() {
+    assert!(totals("Fund,Value\nEurope,30\nOak,10\nElm,20\nAsia,95\nYew,41\nAsh,54").is_empty());
 }

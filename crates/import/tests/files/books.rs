@@ -104,7 +104,7 @@ fn usual_headings_and_listed_symbols_equal_the_clean_file() {
         format!("Fund Name,Token Address,Balance\nOak I,{CASH},5\nOak I,{GOLD},7"),
         "fund,token,amount\nOak I,GOLD,7\nOak I,cash,5".into(),
         "Fund,Symbol,Quantity\nOak\u{a0}I,CASH,5\nOAK I\u{200b},GOLD,7".into(),
-        format!("fund,Token,Contract,amount,decimals\nOak I,CASH,{CASH},5,6\nOak I,Our gold,{GOLD},7,"),
+        format!("fund,Token,Contract,amount,decimals\nOak I,CASH,{CASH},5,6\nOak I,Gold,{GOLD},7,"),
     ] {
         assert_eq!(books(&form), expected, "{form}");
     }

@@ -45,6 +45,10 @@ fn a_date_stands_for_all_the_moments_that_it_could_mean() {
         ("2026-03-29", "2026-03-29T00:00:00Z", 82_800.0),
         ("2026-06-30Z", "2026-06-30T00:00:00Z", 86_400.0),
         ("2026-06-30-05:00", "2026-06-30T05:00:00Z", 86_400.0),
+        ("2026-06-30 00:00:00", "2026-06-29T23:00:00Z", 86_400.0),
+        ("6/30/2026 12:00 AM", "2026-06-29T23:00:00Z", 86_400.0),
+        ("2026-06-30T00:00:00.000Z", "2026-06-30T00:00:00Z", 86_400.0),
+        ("2026-06-30 00:00:01", "2026-06-29T23:00:01Z", 1.0),
         ("20260130", "2026-01-30T00:00:00Z", 86_400.0),
         ("30-Jan-26", "2026-01-30T00:00:00Z", 86_400.0),
         ("January 3, 2026", "2026-01-03T00:00:00Z", 86_400.0),
@@ -135,7 +139,7 @@ fn items_are_counted_whatever_the_unit() {
 fn prices_and_exclusions_are_read_exactly_or_refused() {
     let prices = |rows: &str| {
         with_lists(|options, lists| {
-            import::prices(format!("token;price\n{rows}").as_bytes(), (options, &Unused::default()), lists)
+            import::prices(format!("token;price\n{rows}").as_bytes(), (options, &Unused::default()), None, lists)
         })
     };
     for (rows, price) in [("CASH;1.234\nGOLD;0,5", "1234"), ("CASH;1.234E-05\nGOLD;", "0.00001234"), ("CASH;0", "0")] {
@@ -156,8 +160,9 @@ fn unused(options: &Options) -> Unused {
 }
 
 /// How many there are.
-fn prices(file: &str, options: &Options) -> Result<usize, ImportError> {
-    with_lists(|_, lists| import::prices(file.as_bytes(), (options, &unused(options)), lists)).map(|all| all.len())
+pub fn prices(file: &(impl AsRef<[u8]> + ?Sized), options: &Options) -> Result<usize, ImportError> {
+    let (unused, day) = (unused(&Options { sheet: None, ..options.clone() }), Some(date(2025, 12, 1)));
+    with_lists(|_, lists| import::prices(file.as_ref(), (options, &unused), day, lists)).map(|all| all.len())
 }
 
 fn excluded(file: &str, options: &Options) -> Result<Vec<Asset>, ImportError> {
@@ -205,4 +210,68 @@ fn an_id_that_a_tokens_rule_would_drop_is_refused() {
     assert_refused(ledger("7"), 2, "keeps only their count");
     assert_eq!(ledger("").unwrap()[0].asset, TWINS[1].into());
     assert_refused(prices("token,token_id,price\nART,,40\nART,9,500000", &ignoring("")), 3, "keeps only their count");
+}
+
+#[test]
+fn a_price_of_another_day_is_refused_until_its_date_is_ignored() {
+    let file = |date: &str| format!("Token;Price Date;Price\nCASH;2025-12-01;2\nGOLD;{date};3\nART;2019-01-01;");
+    for date in ["2025-12-01", "1 Dec 2025", "2025-12-01 16:00 UTC", "45992", ""] {
+        assert_eq!(prices(&file(date), &ignoring("")), Ok(3), "{date}");
+    }
+    for date in ["2024-12-01", "2025-11-30", "01/12/2025", "45991", "last week"] {
+        assert_refused(prices(&file(date), &ignoring("")), 3, "(--ignore-columns \"prices:Price Date\")");
+        assert_eq!(prices(&file(date), &ignoring("prices:Price Date")), Ok(3), "{date}");
+    }
+}
+
+#[test]
+fn a_prices_currency_is_that_of_its_heading_and_has_no_scale() {
+    let read =
+        |heading: &str, currency: &str| prices(&format!("token;{heading};currency\nCASH;2;{currency}"), &ignoring(""));
+    for (heading, currency) in [("Price USD", "EUR"), ("price_eur", "$"), ("Price (GBP)", "GBp"), ("Price $", "€")] {
+        assert_refused(read(heading, currency), 2, "is not that of the heading");
+    }
+    for (heading, currency) in
+        [("PriceUSD", "usd"), ("Price EUR", "€"), ("Price ($)", "CAD"), ("Price USD", ""), ("Price", "JPY")]
+    {
+        assert_eq!(read(heading, currency), Ok(1), "{heading} {currency}");
+    }
+    for currency in ["kUSD", "USD millions"] {
+        assert_refused(read("Price", currency), 2, "a scale");
+    }
+}
+
+#[test]
+fn a_symbol_beside_a_listed_address_is_that_of_the_list() {
+    let balances = |symbol: &str| books(format!("fund,contract,symbol,amount\nYew,{CASH},{symbol},1"));
+    let ledger =
+        |symbol: &str| entries(&format!("fund,date,contract,symbol,amount\nYew,2026-03-01,{CASH},{symbol},1"), None);
+    assert_refused(balances("USDC"), 2, "is \"CASH\" in the token list");
+    assert_refused(ledger("USDC"), 2, "is \"CASH\" in the token list");
+    assert_refused(prices(&format!("address,ticker,price\n{CASH},USDC,1"), &ignoring("")), 2, "in the token list");
+    ["cash", "'CASH", "-", ""].into_iter().for_each(|symbol| assert_eq!(amounts(balances(symbol)), ["1"]));
+    assert_eq!(amounts(books(format!("fund,contract,symbol,amount\nYew,{WALLET},USDC,1"))), ["1"]);
+}
+
+#[test]
+fn the_rows_of_a_fund_that_is_not_asked_about_decide_nothing() {
+    let of_yew = Options { fund: Some("Yew".into()), ..Options::default() };
+    let read = |rows: &str, unit| books_with(format!("fund;token;amount\n{rows}"), &of_yew, unit);
+    let in_tokens = Some(import::Unit::Tokens);
+    for others in ["Oak I;CASH;70,5", "Elm;CASH;70,5", "Elm;CASH;70,5\nTotal;;72,00"] {
+        assert_refused(read(&format!("Yew;CASH;1,500\n{others}"), in_tokens), 2, "a decimal mark");
+    }
+    let mixed = read("Yew;CASH;1,500\nYew;GOLD;0.5\nElm;LEAD;1,500\nElm;TIN;0,5\nTotal;;1502.5", in_tokens).unwrap();
+    assert_eq!(Vec::from_iter(mixed.left_out.unlisted_funds.clone()), [("Elm".into(), 4)]);
+    assert_eq!(amounts(Ok(mixed)), ["1500000000", "500000000000000000"]);
+    assert_eq!(amounts(read("Oak I;CASH;0.5\nYew;CASH;7", None)), ["7"]);
+    assert_refused(read("Yew;CASH;7\nOak I;CASH;1\nTotal;;7", None), 4, "add up to 8");
+
+    let conventions = Conventions { unit: None, zone: jiff::tz::TimeZone::UTC, date_order: None, netting: None };
+    let ledger = Input::Memory(b"fund,date,token,amount\nYew,03/04/2025,CASH,1\nElm,25/04/2025,CASH,1");
+    assert_refused(
+        with_lists(|_, lists| import::transactions(ledger, &of_yew, &conventions, lists)),
+        2,
+        "--date-order",
+    );
 }

@@ -1,5 +1,6 @@
 //! Workbooks, written part by part so that a test says just what each cell holds.
 
+use crate::transactions::prices;
 use crate::{WALLET, amounts, assert_refused, books, books_with, funds, ignoring, naming, own_table};
 use import::{Options, Unit};
 use std::io::{Cursor, Write};
@@ -451,4 +452,54 @@ fn a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named()
 fn known_issue_a_scale_in_unusual_words_is_not_seen_on_a_cover() {
     let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet("The last three digits are left out")]);
     assert_eq!(amounts(books_with(file, &Options { sheet: Some("S1".into()), ..Options::default() }, None)), ["7"]);
+}
+
+#[test]
+fn all_text_on_the_other_sheets_of_prices_must_be_named() {
+    let with = |other: &str| workbook(&[sheet("token|price\nCASH|#2"), sheet(other)]);
+    for (other, text) in [
+        ("The last three digits are left out", "The last three digits are left out"),
+        ("Factor|of|#1000", "Factor of 1000"),
+    ] {
+        assert_refused(prices(&with(other), &Options::default()), 1, &format!("(--ignore-text \"prices:{text}\")"));
+        let named = Options { sheet: Some("prices:S1".into()), ..Options::default() };
+        assert_refused(prices(&with(other), &named), 1, "is not read");
+        assert_eq!(prices(&with(other), &naming(&format!("|prices:{text}"))), Ok(1));
+    }
+    assert_eq!(prices(&with("Closing prices"), &Options::default()), Ok(1));
+    assert_refused(prices(&with(&"note\n".repeat(300)), &Options::default()), None, "a file of its own");
+}
+
+#[test]
+fn each_file_of_a_reconciliation_has_its_own_sheet() {
+    let on = |sheet: &str| Options { sheet: Some(sheet.into()), ..Options::default() };
+    let vendors = workbook(&[sheet("token|price\nCASH|#2"), sheet("token|price\nCASH|#2\nGOLD|#3")]);
+    assert_refused(prices(&vendors, &on("S2")), None, "(--sheet \"S2|prices:S1\")");
+    assert_eq!([prices(&vendors, &on("S2|prices:S1")), prices(&vendors, &on("prices:S2|exclude:S1"))], [Ok(1), Ok(2)]);
+    let table = |amount| sheet(&format!("fund|token|amount\nYew|CASH|#{amount}"));
+    let clients = edited(&[table(1), table(2)], "S2", "A|B");
+    assert_eq!(amounts(books_with(&clients, &on("A|B|prices:S1"), None)), ["2"]);
+    assert_refused(books_with(&clients, &on("prices:S2"), None), None, "(--sheet \"S1|prices:S2\")");
+    assert_eq!(amounts(books_with("fund,token,amount\nYew,CASH,1", &on("prices:S2"), None)), ["1"]);
+}
+
+#[test]
+fn a_conditional_format_that_scales_an_amount_is_refused_until_it_is_named() {
+    let styles =
+        r##"</cellXfs><dxfs><dxf><font/></dxf><dxf><numFmt numFmtId="200" formatCode="#,##0,"/></dxf></dxfs>"##;
+    let with = |rules: String| edited(&[sheet("fund|token|amount\nYew|CASH|#900") + &rules], "</cellXfs>", styles);
+    let listed = |cells: &str, style: u8| {
+        with(format!(r#"<conditionalFormatting sqref="{cells}"><cfRule dxfId="{style}"/></conditionalFormatting>"#))
+    };
+    let extension = r##"<extLst><x14:conditionalFormatting><x14:cfRule><x14:dxf><numFmt numFmtId="9" formatCode="#,##0,"/></x14:dxf>
+        </x14:cfRule><xm:sqref>A9 C2</xm:sqref></x14:conditionalFormatting></extLst>"##;
+    for file in
+        ["C2:C9", "A1 $B$1:$D$1048576", "C:C"].map(|cells| listed(cells, 1)).into_iter().chain([with(extension.into())])
+    {
+        assert_refused(books(&file), 2, "may show another amount");
+        assert_eq!(amounts(books_with(&file, &naming("number format #,##0,"), None)), ["900"]);
+    }
+    for file in [listed("C2:C9", 0), listed("A1:C1 D2", 1)] {
+        assert_eq!(amounts(books(file)), ["900"]);
+    }
 }

@@ -267,7 +267,9 @@ fn verify(site: &Site, file: &Path, keys: &Value, nth: usize) -> Result<()> {
 /// A certificate keeps its format, unless it has gained a member that needs a later one. It is then given the earlier, to be compared.
 fn assert_format(now: &mut Value, then: &Value) {
     let has = |member: &str| !now["report"][member].is_null();
-    let needed = if has("negative_balances") || now["report"]["comparison_version"] == 3 {
+    let needed = if has("judges_wallets") || now["report"]["comparison_version"] == 4 {
+        Some("ledgerproof-evidence-v5")
+    } else if has("negative_balances") {
         Some("ledgerproof-evidence-v4")
     } else {
         has("omits_ether_logs").then_some("ledgerproof-evidence-v3")
@@ -276,9 +278,10 @@ fn assert_format(now: &mut Value, then: &Value) {
     now["format"] = then["format"].clone();
 }
 
-/// Up to 0.6.0 no certificate marked its negative balances. `verify` has checked the marks, the digest and the signature.
+/// Up to 0.6.0 no certificate marked its negative balances, nor one of 0.7.0 those of single wallets. `verify` has checked the marks, the digest and the signature.
 fn without_new_marks(now: &mut Value, then: &mut Value) {
-    if now["report"]["negative_balances"].is_null() || !then["report"]["negative_balances"].is_null() {
+    let is_new = |member: &str| !now["report"][member].is_null() && then["report"][member].is_null();
+    if !is_new("negative_balances") && !is_new("judges_wallets") {
         return;
     }
     for file in [now, then] {
@@ -287,7 +290,7 @@ fn without_new_marks(now: &mut Value, then: &mut Value) {
         let rows = lists.filter_map(Value::as_array_mut).flatten().filter_map(Value::as_object_mut);
         rows.for_each(|row| _ = row.remove("negative"));
         (file["report"]["negative_balances"], file["report"]["rows_hash"]) = (Value::Null, Value::Null);
-        file["signature"] = Value::Null;
+        (file["report"]["judges_wallets"], file["signature"]) = (Value::Null, Value::Null);
     }
 }
 

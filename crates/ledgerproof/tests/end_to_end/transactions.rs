@@ -3,6 +3,7 @@
 mod long_work;
 mod planted;
 mod styles;
+mod sums_of_wallets;
 mod wallets;
 
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};

@@ -5,9 +5,8 @@ use crate::stop::checkpoint;
 use crate::{Amount, Parts, Rounding, Version};
 use num_bigint::{BigInt, BigUint, Sign};
 
-/// The most rows that are added up for one movement, unless a hash or their date ties them together. The rounding of no more is
-/// allowed for even then, or enough rows would hide any error.
-pub const MOST_PARTS: usize = 8;
+/// The most rows that are added up for one movement, unless a hash or their date ties them together.
+pub const MOST_PARTS: usize = crate::rounding::MOST_PARTS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -121,14 +120,11 @@ impl<'a> Account<'a> {
 
     /// The books may have rounded each row, or each movement before they added those up. A row of zero excuses nothing.
     pub fn agree(&self, rows: &[usize], legs: &[usize]) -> bool {
-        let signs = rows.iter().map(|&row| self.booked(row).sign()).filter(|&sign| sign != Sign::NoSign);
-        let parts: Parts = signs.map(|sign| sign == Sign::Minus).collect();
+        let parts: Parts = rows.iter().map(|&row| self.booked(row)).collect();
         let external = legs.iter().filter(|&&leg| !self.legs[leg].is_internal()).map(|&leg| self.moved(leg));
-        let (booked, moved) = (self.sum_booked(rows), self.sum_moved(legs));
-        let adds_up = (self.rounding.agrees(&booked, &moved, parts)
-            && self.rounding.is_close(&booked, &moved, MOST_PARTS))
-            || (parts.count > 0 && self.rounding.is_sum_of_rounded(&booked, external));
-        adds_up && !self.overstate_flows(rows, legs)
+        let chain = (&self.sum_moved(legs), (parts.count > 0).then_some(external));
+        let booked = self.sum_booked(rows);
+        self.rounding.explain((&booked, parts), chain).is_some() && !self.overstate_flows(rows, legs)
     }
 
     /// Whether rows cancel one another by more than their movements do.

@@ -22,6 +22,8 @@ pub struct Reconciled {
     pub worth: Worth,
     /// How many of the compared balances are negative on the chain, at either end of the period.
     pub negative_balances: u64,
+    /// Those of them that are a fund's, and negative only in one of its wallets.
+    pub hidden_negative_balances: u64,
     /// Each fund's part of [`Counts::matched`].
     pub matched_by_fund: BTreeMap<String, u64>,
 }
@@ -166,7 +168,7 @@ pub struct Bridge {
     pub token_id: Option<TokenId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wallet: Option<Address>,
-    /// Whether `opening` or `chain` is [impossible](is_impossible).
+    /// Whether `opening` or `chain` is [impossible](is_impossible), or one wallet's part of either is.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub negative: bool,
     /// That of its earliest break. `None` if it has only rounding.

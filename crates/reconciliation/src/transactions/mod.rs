@@ -34,6 +34,8 @@ pub struct Facts {
     pub decimals: Option<u8>,
     /// The fund's or the wallet's balance at the end of the period.
     pub closing: Amount,
+    /// Whether it is a fund's, and one of its wallets is below zero before the period or at its end.
+    pub is_overdrawn: bool,
 }
 
 /// One fund's books and movements.
@@ -86,12 +88,14 @@ pub fn compare<E>(
             result.worth += valuation.worth(asset, facts.decimals, account.turnover());
         }
         let opening = Amount(&facts.closing.0 - account.in_period(0..0, 0..own_legs.len()).1);
-        let negative = is_impossible([&opening, &facts.closing], wallet, owns);
-        result.negative_balances += u64::from(negative);
+        let is_shown = is_impossible([&opening, &facts.closing], wallet, owns);
+        let is_hidden = !is_shown && facts.is_overdrawn;
+        result.negative_balances += u64::from(is_shown || is_hidden);
+        result.hidden_negative_balances += u64::from(is_hidden);
         if !account.is_exact() {
             make_room(account.findings.len() + 1)?;
             let wallet_not_owned = wallet.is_some_and(|it| !owns(it));
-            let negative = negative && version >= Version::V3;
+            let negative = (is_shown && version >= Version::V3) || (is_hidden && version >= Version::V4);
             let subject = Subject { fund, asset, wallet, wallet_not_owned, negative, facts };
             report::add(&account, subject, valuation, &mut compared);
         }
@@ -107,6 +111,7 @@ impl Compared {
         self.result.first_net_row = self.result.first_net_row.into_iter().chain(other.result.first_net_row).min();
         self.result.worth += other.result.worth;
         self.result.negative_balances += other.result.negative_balances;
+        self.result.hidden_negative_balances += other.result.hidden_negative_balances;
         self.result.matched_by_fund.extend(other.result.matched_by_fund);
         self.result.rows.append(&mut other.result.rows);
         self.result.bridges.append(&mut other.result.bridges);

@@ -1,17 +1,18 @@
 //! Finds the rows of one date that are the parts of one transfer or transaction.
 
 use super::account::{Account, MOST_PARTS};
+use crate::Version;
 use corvid::Millis;
 use num_bigint::BigInt;
 use std::collections::BTreeSet;
 
-/// The most movements of nearly a sum's amount that are looked at for it.
+/// The most movements in one band of amounts that are looked at for a sum.
 const MOST_TRIED: usize = 32;
 
 /// The most steps in the search for the best way to share out one date's rows.
 const MOST_STEPS: usize = 1000;
 
-/// Whether it is in the period, its amount, its time and its movements.
+/// Whether it is in the period, its band of amounts, its time and its movements.
 type Whole<'a> = (bool, BigInt, Millis, &'a [usize]);
 
 /// Some of a few rows, a bit for each, and what they add up to.
@@ -20,24 +21,40 @@ type Share<'s, 'a> = (u32, &'s Whole<'a>);
 pub struct Splits<'a> {
     account: &'a Account<'a>,
     is_across: bool,
+    /// That of a band. Its amounts are alike to the books, and their movements are kept in order of time.
+    width: BigInt,
     free: BTreeSet<Whole<'a>>,
 }
 
 impl<'a> Splits<'a> {
     pub fn new(account: &'a Account<'a>, units: impl Iterator<Item = &'a [usize]>, is_across: bool) -> Self {
-        let whole =
-            |legs: &'a [usize]| (account.is_inside(legs[0]), account.sum_moved(legs), account.legs[legs[0]].time, legs);
-        Self { account, is_across, free: units.map(whole).collect() }
+        let width = if account.context.version >= Version::V4 { account.rounding.half_unit() } else { 1.into() };
+        let whole = |legs: &'a [usize]| {
+            (account.is_inside(legs[0]), account.sum_moved(legs) / &width, account.legs[legs[0]].time, legs)
+        };
+        Self { account, is_across, free: units.map(whole).collect(), width }
     }
 
+    /// The earliest first, which leaves the most to later dates.
     fn fitting<'s>(&'s self, rows: &[usize]) -> impl Iterator<Item = &'s Whole<'a>> {
         let account = self.account;
         let (side, booked) = (account.is_booked_inside[rows[0]] != self.is_across, account.sum_booked(rows));
         let (lost, times) = (account.rounding.most_lost(rows.len()), account.rows[rows[0]].when);
         let times = times.widened(account.terms.window_ms());
-        let near =
-            (side, &booked - &lost, *times.start(), &[][..])..=(side, booked + lost, *times.end(), &[usize::MAX]);
-        self.free.range(near).take(MOST_TRIED).filter(move |it| times.contains(&it.2) && account.agree(rows, it.3))
+        let in_bands = |first, last| {
+            let range = (side, first, *times.start(), &[][..])..=(side, last, *times.end(), &[usize::MAX]);
+            self.free.range(range).take(MOST_TRIED)
+        };
+        let (first, last) = ((&booked - &lost) / &self.width, (booked + lost) / &self.width);
+        let mut near = Vec::new();
+        if account.context.version >= Version::V4 {
+            let bands = std::iter::successors(Some(first), |band| (*band < last).then(|| band + 1));
+            near.extend(bands.flat_map(|band| in_bands(band.clone(), band)));
+            near.sort_by_key(|it| it.2);
+        } else {
+            near.extend(in_bands(first, last).filter(|it| times.contains(&it.2)));
+        }
+        near.into_iter().filter(move |it| account.agree(rows, it.3))
     }
 
     /// Matches rows of one sign that follow one another. Gives those that are left.

@@ -301,3 +301,20 @@ fn the_parts_of_a_transfer_need_not_stand_together() {
     let second = Valuation { version: Version::V2, ..Valuation::default() };
     assert!(reconcile_valued(TERMS, &second, &rows(&[60, 7, 40]), &[moved(20, 1, 100)]).rows.len() > 1);
 }
+
+#[test]
+fn a_rounded_receipt_that_recurs_is_matched_with_its_parts_on_every_day() {
+    let days = || 10..100u64;
+    for (truncated, offsets) in [(false, -49..50), (true, 0..99)] {
+        let offset = |day: u64| offsets.start + (day as i64 * 37) % (offsets.end - offsets.start);
+        let legs = Vec::from_iter(days().map(|day| moved(day, day as u32, 100_000 + offset(day))));
+        let entries = Vec::from_iter(days().flat_map(|day| [60_000, 40_000].map(|amount| booked(day, 0, amount))));
+        let policy = Policy { places: Some(0), truncated, ..Policy::default() };
+        assert_eq!(summary(&reconcile_under(TERMS, policy.clone(), &entries, &legs)), "");
+        let third = Valuation { policy, version: Version::V3, ..Valuation::default() };
+        assert!(
+            !reconcile_valued(TERMS, &third, &entries, &legs).rows.is_empty(),
+            "a certificate of 0.7.0 replays as it was made"
+        );
+    }
+}

@@ -47,9 +47,14 @@ pub struct Books<'a> {
 }
 
 impl HasBooks for Books<'_> {
-    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError> {
-        let early = self.early.and_then(|early| early.result_under(lists));
-        early.unwrap_or_else(|| self.input.read(params, lists))
+    fn read(
+        self,
+        params: &FileParams,
+        fund: Option<&str>,
+        lists: Lists,
+    ) -> std::result::Result<BooksFile, ImportError> {
+        let early = self.early.and_then(|early| early.result_under(lists)).filter(|_| fund.is_none());
+        early.unwrap_or_else(|| self.input.read(params, fund, lists))
     }
 }
 
@@ -64,10 +69,11 @@ impl FromRequest<Arc<Node>> for BooksUpload {
             let (file, beside) = form::receive(&parts, body, boundary, node).await?;
             (Caller::from_request_parts(&mut parts, node).await?, file, beside)
         } else {
-            let has_balances = !has_transactions(&parts);
+            let names_a_fund = uri.query().is_some_and(|it| it.split('&').any(|pair| pair.starts_with("fund=")));
+            let has_all_balances = !has_transactions(&parts) && !names_a_fund;
             let (caller, file) =
                 TableFile::receive(Request::from_parts(parts, body), node, |file, length, terms, params| {
-                    let (reader, progress) = has_balances.then(|| {
+                    let (reader, progress) = has_all_balances.then(|| {
                         Early::start(file, length, &node.ledger.view(), (&terms.sender, terms.meter.clone()), params)
                     })??;
                     early = Some(reader);

@@ -31,7 +31,8 @@ pub struct FileParams {
     ignore_columns: Option<String>,
     /// Titles and other text outside the table that change nothing, with `|` between. A refusal spells them out.
     ignore_text: Option<String>,
-    /// The sheet of a workbook. By default, the only one that has the table.
+    /// The sheet of a workbook. By default, the only one that has the table. Those of the files beside the books follow it, as in
+    /// `March|prices:Spot`.
     sheet: Option<String>,
     /// For books: whether amounts are in `base` units or whole `tokens`. Without it, a unit in doubt is refused.
     #[param(value_type = Option<String>)]
@@ -105,12 +106,18 @@ pub fn with_lists<T>(Caller { user, view, .. }: &Caller, ask: Ask, read: impl Fn
 
 /// Something that has a books file. Reading it blocks.
 pub trait HasBooks {
-    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError>;
+    fn read(self, params: &FileParams, fund: Option<&str>, lists: Lists)
+    -> std::result::Result<BooksFile, ImportError>;
 }
 
 impl HasBooks for Input<'_> {
-    fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError> {
-        import::books_from(self, &params.options(), params.unit, lists)
+    fn read(
+        self,
+        params: &FileParams,
+        fund: Option<&str>,
+        lists: Lists,
+    ) -> std::result::Result<BooksFile, ImportError> {
+        import::books_from(self, &params.options_of(fund), params.unit, lists)
     }
 }
 
@@ -126,6 +133,11 @@ impl FileParams {
             file_names: split(&self.file_names, import::Options::BETWEEN_TEXTS),
             ..import::Options::default()
         }
+    }
+
+    /// The same for books, of which only one `fund` may be asked about.
+    pub fn options_of(&self, fund: Option<&str>) -> import::Options {
+        import::Options { fund: fund.map(Into::into), ..self.options() }
     }
 
     /// The same for a file that names blocks of the chain in `log`.
@@ -150,7 +162,7 @@ impl FileParams {
 
     /// Reads books against the lists that `ask` names, and [narrows](Self::narrow) them.
     pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: impl HasBooks) -> Result<BooksFile> {
-        let mut file = with_lists(caller, ask, |lists| file.read(self, lists))?;
+        let mut file = with_lists(caller, ask, |lists| file.read(self, fund, lists))?;
         if self.exact_digits {
             file.digits = DigitsCheck::default();
         }
@@ -236,8 +248,19 @@ impl Unread {
 /// Bounds a question by its books, whose titles must name no other day. `at` is its own bound, as the user wrote it.
 pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
     let ask = by_as_of(node, caller, ask, at, file).await?;
-    let zone = at.into_iter().chain(file.as_of.as_deref()).find_map(api::split_zone).map_or("Z", |(_, zone)| zone);
-    check_dated_titles(node, caller, (ask, zone), &file.left_out).await.map(|()| ask)
+    check_dated_titles(node, caller, (ask, zone_of(at, file)), &file.left_out).await.map(|()| ask)
+}
+
+/// That in which a question about books has its dates.
+pub fn zone_of<'a>(at: Option<&'a str>, file: &'a BooksFile) -> &'a str {
+    at.into_iter().chain(file.as_of.as_deref()).find_map(api::split_zone).map_or("Z", |(_, zone)| zone)
+}
+
+/// The bound, and the day in a zone that it is on.
+pub async fn bound_and_day(node: &Node, caller: &Caller, (ask, zone): (Ask, &str)) -> Result<(Bound, Option<Date>)> {
+    let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
+    let moment = ask.at.and_then(At::time).or(bound.stamp().time);
+    Ok((bound, moment.zip(api::parse_zone(zone).ok()).map(|(moment, zone)| zone.to_datetime(moment).date())))
 }
 
 /// Refuses a file with a date in its title, unless that day ends at the bound in this zone.
@@ -246,9 +269,7 @@ pub async fn check_dated_titles(node: &Node, caller: &Caller, (ask, zone): (Ask,
         return Ok(());
     }
     let resolve = |at| Bound::resolve(caller.view.clone(), &*node.store, Ask { at, ..ask });
-    let bound = resolve(ask.at).await?;
-    let moment = ask.at.and_then(At::time).or(bound.stamp().time);
-    let day = moment.zip(api::parse_zone(zone).ok()).map(|(moment, zone)| zone.to_datetime(moment).date());
+    let (bound, day) = bound_and_day(node, caller, (ask, zone)).await?;
     let end = day.and_then(|day| end_of(day, zone));
     let is_its_end = end.is_some() && (end == ask.at || resolve(end).await.is_ok_and(|it| it.block == bound.block));
     Ok(file.check_dated_titles(day.filter(|_| is_its_end))?)
@@ -343,7 +364,7 @@ pub async fn compare(
     let as_of = as_of(&bound);
     let mut result = node.holdings.reconcile(&as_of, file.books.clone(), memory).await?;
     if !result.breaks.is_empty() || !valuation.policy.is_exact() {
-        result.assess((&as_of, &file.books), valuation, memory).await?;
+        result.assess((&node.holdings, &as_of, &file.books), valuation, memory).await?;
         block_in_place(|| {
             let unexplained = result.breaks.iter().filter(|row| row.assessment.class != Some(Class::Rounding));
             file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(unexplained.clone()))?;

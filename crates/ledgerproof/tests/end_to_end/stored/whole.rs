@@ -235,15 +235,16 @@ fn under_any_rules(mut file: Value) -> Value {
 }
 
 /// Up to 0.6.0 no certificate had the value compared, or needed a threshold to be accepted. Its rows are as they were.
-fn under_second_rules(now: &mut Value, then: &mut Value) {
-    if now["report"]["comparison_version"] != 3 || then["report"]["comparison_version"] == 3 {
+fn under_earlier_rules(now: &mut Value, then: &mut Value) {
+    let version = then["report"]["comparison_version"].clone();
+    if now["report"]["comparison_version"] != 4 || version == 4 {
         return;
     }
-    if let Some(materiality) = now.pointer_mut("/report/answer/reconciliation/materiality") {
+    if let Some(materiality) = now.pointer_mut("/report/answer/reconciliation/materiality").filter(|_| version != 3) {
         materiality.as_object_mut().and_then(|it| it.remove("compared_value"));
         materiality["policy"].as_object_mut().and_then(|it| it.remove("accept_threshold"));
     }
-    now["report"]["comparison_version"] = 2.into();
+    now["report"]["comparison_version"] = version;
     [now, then].into_iter().for_each(|file| file["signature"] = Value::Null);
 }
 
@@ -315,7 +316,7 @@ async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Resu
             let (mut stored, mut again) = (stored?, again?);
             super::assert_format(&mut again, &stored);
             super::without_new_marks(&mut again, &mut stored);
-            under_second_rules(&mut again, &mut stored);
+            under_earlier_rules(&mut again, &mut stored);
             let compared = |file| if then.has_former_rules { under_any_rules(file) } else { file };
             assert_eq!(compared(again), compared(stored), "{name}");
         } else {

@@ -188,10 +188,10 @@ async fn only_an_exclusion_sets_aside_a_difference_in_a_negative_balance() -> Re
     assert_eq!(differences(&answer), "only_on_chain f000 300 material; only_on_chain f000 1 material");
     assert_eq!(
         differences(&desk.balances("Yew", &sum, &policy).await?),
-        "differs 300 immaterial; only_on_chain 1 material"
+        "differs 300 material; only_on_chain 1 material"
     );
     let excluded = desk.balances("Yew", &sum, &format!("{policy} --exclude=DIR/spam.csv")).await?;
-    assert_eq!(differences(&excluded), "differs 300 immaterial; only_on_chain 1 excluded");
+    assert_eq!(differences(&excluded), "differs 300 material; only_on_chain 1 excluded");
     let matched = desk.transactions("Yew", &[(160, Z, 0)], &policy.replace("--places=0", "")).await?;
     assert_eq!(differences(&matched), "unrecorded f000 300 material; unrecorded f000 1 material");
     assert_eq!([&matched["rows"][0]["negative"], &matched["bridges"][0]["negative"]], [true, true]);

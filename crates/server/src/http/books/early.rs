@@ -40,7 +40,7 @@ impl Early {
             let (_permit, funds) = (permit, Vec::from_iter(names.iter().map(String::as_str)));
             runtime::lower_priority(holdings::LARGE_NICENESS);
             let lists = Lists { funds: &funds, tokens: &tokens, tokens_version: tokens.version };
-            meter.assist(|| Input::Disk(&file, length).read(&params, lists))
+            meter.assist(|| Input::Disk(&file, length).read(&params, None, lists))
         };
         let reader = std::thread::Builder::new().name("books".into()).spawn(read).ok()?;
         Some((Self { funds, tokens_version: view.tokens.version, reader }, progress))
@@ -100,7 +100,7 @@ mod tests {
             drop(progress);
             early.result_under(lists)
         };
-        let whole = Input::Memory(text.as_bytes()).read(&FileParams::default(), lists).unwrap();
+        let whole = Input::Memory(text.as_bytes()).read(&FileParams::default(), None, lists).unwrap();
         assert!(read(text.len(), lists).unwrap().unwrap() == whole);
         assert!(read(text.len() - 1, lists).unwrap().is_err());
         assert!(read(text.len(), Lists { funds: &["Oak"], ..lists }).is_none());

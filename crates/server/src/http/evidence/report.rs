@@ -226,6 +226,7 @@ fn unshared(
         token_rules: Some(rules.list().into_iter().map(|(token, rule)| RuledToken { token, rule }).collect()),
         unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
         negative_balances: Some(negative_balances).filter(|&count| count > 0),
+        judges_wallets: negative_balances > 0 && funds.iter().any(|it| it.wallets.len() > 1),
         counts_items: bound.view.tokens.counts_items(bound.tokens_version),
         omits_ether_logs: rules.coin_logs().is_some(),
         coin_logs: rules.coin_logs().filter(|&address| address != corvid::token::ETHER_LOGS),

@@ -4,12 +4,13 @@ use super::saving::SaveParams;
 use super::transactions::MatchParams;
 use crate::http::books::{BooksUpload, SideFile};
 use crate::http::error::{ApiError, Result};
-use crate::http::files::{FileParams, Pairs, with_lists};
+use crate::http::files::{FileParams, Pairs, bound_and_day, with_lists};
+use crate::node::Node;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use import::{ImportError, LeftOut};
 use query::Ask;
-use reconciliation::{Materiality, Money, Policy, Valuation, Version};
+use reconciliation::{Materiality, Money, NamedWallets, Policy, Valuation, Version};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use utoipa::IntoParams;
@@ -87,11 +88,25 @@ fn reading(given: Vec<(String, String)>) -> BTreeSet<String> {
 }
 
 impl PolicyParams {
-    /// Reads the files that came with the books.
+    /// Counts those of a file's `funds` that leave its column of wallets empty, unless the user wants only sums.
+    pub fn with_wallet_column(
+        &self,
+        named: Option<NamedWallets>,
+        has_column: bool,
+        funds: usize,
+    ) -> Option<NamedWallets> {
+        if !has_column || self.sum_wallets {
+            return named;
+        }
+        let named = named.unwrap_or_default();
+        Some(NamedWallets { other_funds: (funds - named.funds.len()) as u64, ..named })
+    }
+
+    /// Reads the files that came with the books. Their dates are in `zone`.
     pub async fn valuation(
         &self,
-        upload: &BooksUpload,
-        ask: Ask,
+        (node, upload): (&Node, &BooksUpload),
+        (ask, zone): (Ask, &str),
         params: &FileParams,
         books: &LeftOut,
     ) -> Result<Valuation> {
@@ -114,9 +129,10 @@ impl PolicyParams {
             prices_sha256,
             exclude_sha256,
         };
+        let day = if prices.is_some() { bound_and_day(node, &upload.caller, (ask, zone)).await?.1 } else { None };
         let options = (&params.options(), &books.unused);
         let prices =
-            read(prices, "prices", |file| with_lists(&upload.caller, ask, |it| import::prices(file, options, it)));
+            read(prices, "prices", |file| with_lists(&upload.caller, ask, |it| import::prices(file, options, day, it)));
         let excluded = read(exclude, "excluded tokens", |file| {
             with_lists(&upload.caller, ask, |it| import::excluded(file, options, it))
         });

@@ -72,12 +72,13 @@ impl Matched {
 
         let reading = upload.read(|books| {
             Ok(with_lists(caller, ask, |lists| {
-                import::transactions(books.input, &params.options(), &conventions, lists)
+                import::transactions(books.input, &params.options_of(fund), &conventions, lists)
             })?)
         });
-        let TransactionsFile { funds: mut entries, mut left_out, doubts } = reading.await?;
-        check_dated_titles(node, caller, (question.ask(caller, Some(end)), &zone), &left_out).await?;
-        let valuation = policy.valuation(&upload, ask, params, &left_out).await?;
+        let TransactionsFile { funds: mut entries, mut left_out, doubts, has_wallet_column } = reading.await?;
+        let dated = (question.ask(caller, Some(end)), &*zone);
+        check_dated_titles(node, caller, dated, &left_out).await?;
+        let valuation = policy.valuation((node, &upload), dated, params, &left_out).await?;
         params.narrow(caller, ask, fund, &mut entries, &mut left_out)?;
         let (sha256, caller) = (upload.sha256, upload.into_caller());
         let registered = bound.view.funds.names(bound.funds_version).map(|(name, _)| name);
@@ -85,8 +86,9 @@ impl Matched {
             registered.filter(|&name| fund.is_none() && caller.user.may_see(name) && !entries.contains_key(name));
         let not_in_books = omitted.map(String::from).collect();
 
-        let named_wallets =
+        let named =
             block_in_place(|| holdings::use_wallets(&mut entries, (&as_of(&bound), &terms), policy.sum_wallets))?;
+        let named_wallets = policy.with_wallet_column(named, has_wallet_column, entries.len());
         let seeks_pairs = asked.save.is_given();
         let question =
             Arc::new(TransactionsQuestion { entries, terms, valuation, horizon, named_wallets, seeks_pairs });

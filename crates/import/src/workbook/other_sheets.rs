@@ -1,0 +1,77 @@
+//! What the sheets beside a table could say of its amounts.
+
+use super::{MAX_SHEETS, Workbook};
+use crate::cell::quoted;
+use crate::header::{Column, Header, Nearest};
+use crate::scales::statements;
+use crate::table::{Row, Rows};
+use crate::unread::says_something;
+use crate::{ImportError, Options};
+use admission::checkpoint;
+use calamine::{Reader, SheetType, SheetVisible};
+use std::collections::BTreeSet;
+
+/// So many rows of each other sheet are looked at. A later note speaks of that sheet's own rows.
+const COVER_ROWS: usize = 200;
+
+impl Workbook<'_> {
+    /// What states a scale in the name of the sheet that is `read`, or on another sheet.
+    pub(super) fn scales_around(&mut self, read: &str) -> Result<Vec<String>, ImportError> {
+        let names =
+            self.xlsx.sheets_metadata().iter().filter(|it| it.visible == SheetVisible::Visible && it.name != read);
+        let (mut found, mut row) = (Vec::from_iter(statements(read)), Row::default());
+        for name in BTreeSet::from_iter(names.take(MAX_SHEETS).map(|it| it.name.clone())) {
+            let mut remarks = self.remarks(&name);
+            // The user has passed this sheet over, so a fault in it is no reason to refuse the table.
+            let Ok(mut sheet) = self.sheet(&name) else { continue };
+            for _ in 0..COVER_ROWS {
+                match sheet.next(&mut row) {
+                    // A longer row is part of another table, whose headings and comments speak only of it.
+                    Ok(true) if row.values().nth(2).is_some() => remarks.clear(),
+                    Ok(true) => found.extend(row.values().flat_map(statements)),
+                    Ok(false) | Err(_) => break,
+                }
+            }
+            found.extend(remarks.iter().flat_map(|it| statements(it)));
+        }
+        checkpoint()?;
+        Ok(found)
+    }
+
+    /// All that the other sheets say, whatever its words, but for the rows of other tables with these `columns`.
+    pub(super) fn text_around<const N: usize>(
+        &mut self,
+        read: &str,
+        columns: &[Column; N],
+        options: &Options,
+    ) -> Result<Vec<String>, ImportError> {
+        let too_much = |name: &str| {
+            let advice = "save the table in a file of its own";
+            ImportError::of_file(format!(
+                "the sheet {} is not read, and there is too much to ignore: {advice}",
+                quoted(name)
+            ))
+        };
+        let others = self.xlsx.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet && it.name != read);
+        let (mut found, mut row) = (Vec::from_iter(statements(read)), Row::default());
+        for (nth, name) in Vec::from_iter(others.map(|it| it.name.clone())).into_iter().enumerate() {
+            if nth == MAX_SHEETS {
+                return Err(too_much(&name));
+            }
+            found.extend(self.remarks(&name));
+            if let Some(header) = Header::find(&mut self.sheet(&name)?, columns, options, &mut Nearest::default())? {
+                found.extend(header.titles.iter().map(Row::joined));
+                continue;
+            }
+            let mut sheet = self.sheet(&name)?;
+            while sheet.next(&mut row)? {
+                found.extend((!row.is_blank()).then(|| row.joined()));
+                if found.len() > COVER_ROWS {
+                    return Err(too_much(&name));
+                }
+            }
+        }
+        found.retain(|text| says_something(text));
+        Ok(found)
+    }
+}
