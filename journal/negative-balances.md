@@ -20,7 +20,7 @@ Ownership is taken at the block of each figure, so a fund that once had the addr
 
 The index has a fund's sums and not its wallets'. Looking up each wallet would make a fund's holdings cost as much as `--by-wallet`, which reads each
 wallet's events. So the mark is given where wallets' balances are known already: by wallet, and in a statement's `joined` and `left`, which are sums of
-wallets' whole balances. The manual states the rest. An index by account would lift this.
+wallets' whole balances. [A later change](wallets-below-zero.md) gave it to the fund's sum too.
 
 ## Movements
 

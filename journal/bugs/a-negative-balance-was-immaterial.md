@@ -16,6 +16,6 @@ is negative. Both verifiers work that out from the amounts. The zero address is 
 
 **Cost.** Rounded books that copy a negative balance have a break there. Exact ones agree, with the warning.
 
-**What is left.** A fund's sum can be positive while one of its wallets is negative. Only books that name wallets show that.
+**What was left.** [A fund's sum could be positive while one of its wallets was negative](sum-hides-a-negative-wallet.md).
 
 **Test.** `only_an_exclusion_sets_aside_a_difference_in_a_negative_balance` and `a_false_wallet_mark_or_consent_is_refuted`.

@@ -10,4 +10,4 @@
 
 **Cost.** A table of 1, 2 and 3 needs `--total-row keep`. A subtotal among the rows is now found only by an exact label.
 
-**Tests.** `a_first_or_last_row_that_is_the_sum_of_the_others_is_refused_whatever_its_label`, `a_total_is_told_by_an_exact_label_or_by_its_figures`, `known_issue_a_subtotal_among_the_rows_is_not_seen_without_an_exact_label`.
+**Tests.** `a_first_or_last_row_that_is_the_sum_of_the_others_is_refused_whatever_its_label`, `a_total_is_told_by_an_exact_label_or_by_its_figures`.

@@ -1,0 +1,46 @@
+# Finding the wallets that are below zero
+
+## The problem
+
+[A fund's sum hid a wallet's negative balance](bugs/sum-hides-a-negative-wallet.md). [An earlier entry](negative-balances.md) expected the index by account to lift that. It has the facts, but not at a fund's price: a page of holdings reads a few stored sums, and each wallet is a seek in every run.
+
+## Where the knowledge is kept
+
+| Option | Why not, or why |
+|---|---|
+| Read each wallet for each question | A fund's page would cost as much as all its wallets' holdings, at every new block |
+| Remember the wallets that were ever negative, and read only those | False tokens "send" from real wallets, so on a public chain that may be most of them |
+| Store it with the fund's sums | A piece of sums is made with no earlier balance, so that any worker can make any span. Whether a balance is negative needs all the spans before |
+| Keep each account's negative balances in the index | The same, for all accounts, and at the cost of ingest |
+| **Remember, on each node, the blocks at which a balance crosses zero** | One pass answers for every block. There are none on a sound chain, and no format changes |
+
+Its weakness is that nothing is stored, so each node pays once for each fund, and again after a restart. A job that stores the crossings beside the sums would mend that, and is not done.
+
+New blocks are added from their legs and the opening balances of the wallets that have any. No balances are carried, not even between the windows of one pass, so the memory is that of one window.
+A step goes up to twice as far as what is known, or a series of 40 dates would read opening balances 40 times. If those later blocks cannot be read, it is tried again with just the question's.
+
+The key has the tokens' rules, and not the versions of the token list and the decoder. Otherwise each new symbol or ABI would start every fund again.
+
+## What is marked
+
+We first meant to add a mark and a count of their own. But `negative` already means "events are missing here", and SQL, CSV, the console and the classes of differences all carry it. So the fund's row gets that mark.
+
+Two wallets at 400 and -400 give no row. A row of zero would have named the token, but holdings have no such rows, and replays and programs rely on that. So it is only counted, and a break in it is marked.
+
+A statement and a bridge are judged at both ends of their period, as their own amounts are. Movements keep to the fund's running balance.
+
+## Certificates
+
+A verifier can no longer work out each mark from the amounts. It still requires those that it can, and takes the others as attested if the file says `judges_wallets`. A replay keeps each wallet's balances and checks them all.
+Only a file that counts a negative balance has that member, so other certificates of holdings keep their bytes. A replay of one without it cannot call the silence false, since 0.7.0 made such files, and warns instead.
+
+## Cost
+
+COST
+
+## What we got wrong
+
+A test loses all early files, and expects a large fund's next blocks to be summed from memory. It failed, since the new legs' wallets need their opening balances. So a fund's answer at a new block now depends on the index of its history, where stored sums once sufficed.
+The test now has those wallets followed before the loss, and still shows that the sum is not made again.
+
+Another test had a sum with a negative wallet as `immaterial`, and so held the bug in place.
