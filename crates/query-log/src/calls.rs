@@ -100,6 +100,8 @@ pub(crate) struct Release {
     pub copies: Vec<(StreamId, u64)>,
     /// The streams whose marks the round has taken over.
     pub marks: Vec<StreamId>,
+    /// Those of the node's that the round has.
+    pub retractions: Vec<u64>,
 }
 
 impl Call for Release {
@@ -129,9 +131,12 @@ impl QueryLog {
         let log = self.clone();
         routes.handle(move |Read(stream, range)| log.on_disk(move |spool| spool.read(stream, range)));
         let log = self.clone();
-        routes.handle(move |Release { round, was_read, is_copied, copies, marks }| {
+        routes.handle(move |Release { round, was_read, is_copied, copies, marks, retractions }| {
             if is_copied {
-                log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
+                for writer in &log.writers {
+                    writer.marks.forget(&marks);
+                    writer.retractions.forget(&retractions);
+                }
             }
             Problem::Spooled.set(&log.links, !is_copied);
             log.has_failed.store(false, Relaxed);

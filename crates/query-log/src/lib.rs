@@ -112,7 +112,8 @@ impl QueryLog {
         let links =
             Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts, open_requests });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
-        let ((is_full, was_collected, has_failed, allowances, turned_away), turns) =
+        let allowances = allowance::Allowances::load(&links.spool);
+        let ((is_full, was_collected, has_failed, turned_away), turns) =
             (Default::default(), collect::Turns::new(timeouts.turn));
         let unnoted_start = Some(Instant::now()).into();
         let log = Arc::new(Self {
@@ -147,6 +148,8 @@ impl QueryLog {
             self.collect_when_due(),
             self.mend_when_due(),
             self.watch_disk(),
+            self.save_allowances(),
+            futures::future::join_all(self.writers.each_ref().map(Writer::repeat_retractions)),
             compare_clocks,
             migration.join_all()
         );

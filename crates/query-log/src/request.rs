@@ -34,6 +34,8 @@ pub struct Request {
     refusal: Option<String>,
     /// It counts among the open ones from its first line on.
     counted: Option<Arc<()>>,
+    /// Set once a spool may have it as answered, to whether that line was a long one.
+    claimed: Option<bool>,
 }
 
 /// Whether its user's allowance has room for its entry.
@@ -56,6 +58,7 @@ impl QueryLog {
             charged: (0, true),
             refusal: None,
             counted: None,
+            claimed: None,
         }
     }
 
@@ -103,8 +106,12 @@ impl QueryLog {
     /// Long lines have a writer of their own, so that short ones neither wait for them nor are refused with them.
     pub(crate) fn line(&self, entry: &Entry) -> (&Writer, Bytes) {
         let line = line::encode(entry);
-        (&self.writers[usize::from(line.len() > SHORT_LINE_BYTES)], line.into())
+        (&self.writers[usize::from(is_long(&line))], line.into())
     }
+}
+
+fn is_long(line: &[u8]) -> bool {
+    line.len() > SHORT_LINE_BYTES
 }
 
 impl Request {
@@ -160,17 +167,30 @@ impl Request {
         let allowed = self.check();
         let outcome = self.refusal.clone().map_or(outcome, Err);
         let Some(entry) = &mut self.entry else { return Ok(()) };
-        if let Ok(bound) = outcome {
-            entry.set_bound(bound);
+        match outcome {
+            Ok(bound) => {
+                entry.set_bound(bound);
+                if self.log.writers.iter().any(|writer| writer.retractions.are_many()) {
+                    self.begin(bound).await?;
+                }
+                self.claim().await.inspect_err(|error| self.write_end(Err(error.to_string())))
+            }
+            Err(error) => {
+                let record = self.finished(Err(error)).expect("it has not ended");
+                self.write(&record).await.and(allowed)
+            }
         }
-        let record = self.finished(outcome.map(drop)).expect("it has not ended");
-        let written = self.write(&record).await;
-        if let (Err(error), None) = (&written, &record.error) {
-            // One spool may have it as answered.
-            self.entry = Some(record);
-            self.write_end(Err(error.to_string()));
-        }
-        written.and(allowed)
+    }
+
+    /// Writes it as answered. It has not ended until that line counts, so any other end retracts the line.
+    async fn claim(&mut self) -> Result<()> {
+        self.check_not_too_late()?;
+        let record = self.finished(Ok(())).expect("it has not ended");
+        let (writer, line) = self.log.line(&record);
+        (self.entry, self.claimed) = (Some(record), Some(is_long(&line)));
+        writer.write(line).await?;
+        self.entry = None;
+        Ok(())
     }
 
     /// Records that an answer is about to be sent, and may yet fail. If this fails, none of it must be sent.
@@ -219,8 +239,12 @@ impl Request {
     }
 
     fn write_end(&mut self, result: Result<(), String>) {
-        if let Some(record) = self.finished(result) {
-            self.send(&record);
+        match (self.finished(result), self.claimed) {
+            (Some(record), Some(is_long)) => {
+                self.log.writers[usize::from(is_long)].retract(line::encode(&record).into())
+            }
+            (Some(record), None) => self.send(&record),
+            (None, _) => {}
         }
     }
 
@@ -231,8 +255,13 @@ impl Request {
         }
     }
 
-    async fn write(&self, record: &Entry) -> Result<()> {
+    fn check_not_too_late(&self) -> Result<()> {
         ensure!(!self.is_too_late, "another cluster has been restored from this one's archive, and has taken it over");
+        Ok(())
+    }
+
+    async fn write(&self, record: &Entry) -> Result<()> {
+        self.check_not_too_late()?;
         if self.standing == Standing::TurnedAway {
             return Ok(());
         }

@@ -229,10 +229,7 @@ impl Scan {
                 frames(&self.objects.get(name).await?.with_context(|| format!("{name} is damaged or absent"))?)
             }
             Source::Span(span) => round(span.read(&self.objects).await?),
-            Source::Branch(branch) => {
-                let is_meant = |found: &Round| branch.time.is_none_or(|time| time == found.time);
-                round(Round::read(&self.objects, branch.round).await?.filter(is_meant))
-            }
+            Source::Branch(branch) => round(branch.read(&self.objects).await?),
             Source::Rounds(rounds, _) => round(Round::any_numbered(&self.objects, *rounds.end()).await?),
         }
     }

@@ -131,7 +131,7 @@ impl Spool {
             return Ok(made);
         }
         let made = unsaved.unwrap_or_else(Timestamp::now);
-        *unsaved = durable::write(&self.dir.join(MADE_FILE), &line::encode(&made)).is_err().then_some(made);
+        *unsaved = self.write_note(MADE_FILE, &made).is_err().then_some(made);
         Ok(made)
     }
 
@@ -140,8 +140,12 @@ impl Spool {
     }
 
     /// `None` if the file is absent or damaged.
-    fn read_note<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+    pub fn read_note<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         Ok(unless_absent(fs::read(self.dir.join(name)))?.and_then(|text| line::parse(text.get(1..)?)))
+    }
+
+    pub fn write_note(&self, name: &str, note: &impl Serialize) -> io::Result<()> {
+        durable::write(&self.dir.join(name), &line::encode(note))
     }
 
     /// Runs `job`, which may call the methods below: they all block. A disk that hangs is given no more jobs.

@@ -22,6 +22,8 @@ pub struct Timeouts {
     pub turn: Duration,
     /// How long a reader waits for a round, for the archive alone, and for the log of an earlier version to be moved.
     pub read: Duration,
+    /// How long a store may be down, as for a restart, before others copy its part of the log.
+    pub down: Duration,
 }
 
 impl Timeouts {
@@ -34,5 +36,6 @@ impl Timeouts {
         collect: Duration::from_secs(3),
         turn: Duration::from_secs(15),
         read: Duration::from_secs(10),
+        down: Duration::from_secs(22),
     };
 }

@@ -1,7 +1,7 @@
 //! The calls about a store's copies, and how it answers each.
 
 use super::Share;
-use super::share::Verdict;
+use super::share::{Need, Verdict};
 use bytes::Bytes;
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
@@ -12,13 +12,21 @@ use std::time::Duration;
 pub(super) struct Keep {
     pub name: String,
     pub bytes: Bytes,
-    /// Whether the spools wait for it.
-    pub is_new: bool,
+    pub need: Need,
 }
 
 impl Call for Keep {
     const NAME: &'static str = "query-log/keep-copy";
     type Reply = Result<Verdict, String>;
+}
+
+/// Says that two other stores have an object whole.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TakeBack(pub String);
+
+impl Call for TakeBack {
+    const NAME: &'static str = "query-log/take-back-copy";
+    type Reply = Result<(), String>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,11 +62,16 @@ impl Call for AllFit {
 
 pub(super) fn serve(own: &Arc<Share>, routes: &mut Routes) {
     let share = own.clone();
-    routes.handle(move |Keep { name, bytes, is_new }| {
+    routes.handle(move |Keep { name, bytes, need }| {
         // In a task, so that a caller who gives up leaves no step half done.
         let share = share.clone();
-        let kept = tokio::spawn(async move { share.keep(name, bytes, is_new).await });
+        let kept = tokio::spawn(async move { share.keep(name, bytes, need).await });
         async { kept.await.unwrap_or_else(|error| Err(error.into())).map_err(|error| format!("{error:#}")) }
+    });
+    let share = own.clone();
+    routes.handle(move |TakeBack(name)| {
+        let share = share.clone();
+        async move { share.take_back(name).await.map_err(|error| format!("{error:#}")) }
     });
     let copies = own.copies.clone();
     routes.handle(move |Fetch(name)| {

@@ -3,7 +3,8 @@
 use super::calls::{AllFit, List};
 use super::copies::is_ours;
 use super::placement::Placer;
-use super::{CONCURRENT_CALLS, CONCURRENT_ROUNDS, COPIES, HISTORY, KINDS, Objects, Problem, stores};
+use super::share::Need;
+use super::{CONCURRENT_CALLS, CONCURRENT_ROUNDS, COPIES, HISTORY, KINDS, Objects, Problem, may_have_copies, sources};
 use crate::links::Links;
 use crate::round::RoundId;
 use anyhow::Result;
@@ -69,6 +70,8 @@ struct Comparison<'a> {
     placer: Placer<'a>,
     /// The stores that are down, or have not given a listing. They are asked no more.
     silent: Mutex<BTreeSet<NodeName>>,
+    /// The nodes that are not waited for while they are silent: former stores, and those that stay down.
+    written_off: BTreeSet<NodeName>,
     /// How many objects it has had to copy.
     lacking: Mutex<usize>,
     findings: Mutex<Findings>,
@@ -117,13 +120,26 @@ pub(crate) async fn newest_on_stores(links: &Arc<Links>) -> Option<RoundId> {
 impl<'a> Comparison<'a> {
     fn new(links: &'a Links, objects: &'a Objects, scope: Scope<'a>, leaving: Option<&NodeName>) -> Self {
         let view = links.ledger.view();
-        let down = view.nodes.iter().filter(|it| it.info.roles.store && !it.health.up).map(|it| it.info.name.clone());
+        let down = view.nodes.iter().filter(|it| may_have_copies(it) && !it.health.up).map(|it| it.info.name.clone());
+        let former = view.nodes.iter().filter(|it| !it.info.roles.store).map(|it| it.info.name.clone());
+        let written_off =
+            former.chain(links.upkeep.gone.lock().iter().filter(|it| !view.nodes.is_up(it)).cloned()).collect();
         let (placer, silent) = (Placer::new(links, objects, false, leaving), Mutex::new(down.collect()));
-        Self { links, objects, scope, placer, silent, lacking: Mutex::default(), findings: Mutex::default() }
+        Self {
+            links,
+            objects,
+            scope,
+            placer,
+            silent,
+            written_off,
+            lacking: Mutex::default(),
+            findings: Mutex::default(),
+        }
     }
 
     async fn mend_kind(&self, kind: &str) -> Result<()> {
         self.placer.full.lock().clear();
+        self.placer.crowded.lock().clear();
         let width = if kind == HISTORY { CONCURRENT_ROUNDS } else { CONCURRENT_CALLS };
         let reads = self.scope == Scope::Everything { reads: true };
         let folders = Vec::from_iter(self.list(kind, false).await?.into_keys().rev());
@@ -149,11 +165,12 @@ impl<'a> Comparison<'a> {
             findings.is_archive_owed |= !is_archived;
             findings.rounds.extend(RoundId::parse(&name).filter(|_| reads));
         }
-        if !self.is_due(&name, &holders.stores) {
-            return Ok(());
+        if matches!(self.scope, Scope::Everything { .. }) && holders.stores.len() > COPIES {
+            self.placer.take_back_surplus(&name, &holders.stores).await;
         }
+        let Some(need) = self.need(&name, &holders.stores) else { return Ok(()) };
         // Whoever reads one that has no whole copy names the loss.
-        let Some(placed) = self.placer.place(&name, &holders.stores).await? else { return Ok(()) };
+        let Some(placed) = self.placer.place(&name, &holders.stores, need).await? else { return Ok(()) };
         if placed.has_gained || placed.is_short {
             self.note_lacking();
         }
@@ -170,15 +187,20 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// A silent store may have a copy, and a surplus one would take the room of an older object.
-    fn is_due(&self, name: &str, holders: &BTreeSet<NodeName>) -> bool {
-        let silent = self.silent.lock().len();
-        match self.scope {
+    /// `None` if the object is to get no copy now. A silent store may have one, and may be about to come back.
+    fn need(&self, name: &str, holders: &BTreeSet<NodeName>) -> Option<Need> {
+        let awaited = self.silent.lock().difference(&self.written_off).count();
+        let staying = || self.placer.count_staying(name, holders);
+        let is_due = match self.scope {
             Scope::Own => self.placer.target(name, holders).as_ref() == Some(self.links.name()),
-            Scope::Newest => holders.len() + silent < COPIES,
+            Scope::Newest => staying() + awaited < COPIES,
             Scope::Stores { leaving: Some(_) } => true,
-            _ => silent == 0 || holders.is_empty(),
-        }
+            _ if awaited == 0 && !self.links.upkeep.gone.lock().is_empty() && staying() > 0 => {
+                return Some(Need::StandIn);
+            }
+            _ => awaited == 0 || staying() == 0,
+        };
+        is_due.then_some(Need::Repair)
     }
 
     fn note_lacking(&self) {
@@ -230,7 +252,7 @@ impl<'a> Comparison<'a> {
     }
 }
 
-/// The stores that are up and not `silent`.
+/// The nodes that may have copies, are up, and are not `silent`.
 fn answering(links: &Links, silent: &BTreeSet<NodeName>) -> Vec<NodeName> {
-    stores(links, HISTORY).into_iter().map(|store| store.name).filter(|store| !silent.contains(store)).collect()
+    sources(links, HISTORY).into_iter().filter(|store| !silent.contains(store)).collect()
 }

@@ -1,14 +1,14 @@
 //! When the log's copies are compared and read, and what a check reports.
 
 use super::compare::{Findings, Scope, compare};
-use super::{CONCURRENT_ROUNDS, COPIES, Objects};
+use super::{CONCURRENT_ROUNDS, COPIES, Objects, may_have_copies};
 use crate::links::running;
 use crate::round::{self, Head, Round, RoundId};
 use crate::scan::Scan;
 use crate::{Loss, QueryLog};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{ArchiveReport, Command, NodeName};
+use ledger::{ArchiveReport, Command, Node, NodeName, State};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -120,7 +120,7 @@ impl QueryLog {
     /// Copies what `node` holds to other stores, and says whether some of that would still be lost with it.
     pub(crate) async fn needs_copies_on(&self, node: &NodeName, round: &Round) -> Result<bool> {
         let is_owed = || self.links.ledger.view().record.query_log_owed.is_some();
-        if !self.links.ledger.view().nodes.get(node).is_some_and(|it| it.info.roles.store) {
+        if !self.links.ledger.view().nodes.get(node).is_some_and(may_have_copies) {
             return Ok(false);
         } else if is_owed() {
             self.mend(round, true).await?;
@@ -128,25 +128,28 @@ impl QueryLog {
         Ok(is_owed() || compare(&self.links, Scope::Stores { leaving: Some(node) }).await?.needs_leaver)
     }
 
-    /// The first node compares the copies after a store has come, gone or begun to drain, or the archive has lost slots. So does any
+    /// The first node compares the copies after a store has come, gone, stayed down or begun to drain, or the archive has lost slots. So does any
     /// node that has a doubt. It never returns.
     pub(crate) async fn mend_when_due(&self) {
         let (links, mut known) = (&self.links, Vec::new());
         let (mut compared, mut read, mut took) = (Instant::now(), Instant::now(), Duration::ZERO);
         let (mut looked, mut tried) = (Instant::now(), None);
+        let mut down_since = BTreeMap::new();
         loop {
             sleep(PAUSE + std::mem::take(&mut took) * PAUSE_FACTOR).await;
             let view = links.ledger.view();
-            let stores = Vec::from_iter(
-                view.nodes.iter().filter(|it| it.info.roles.store).map(|it| (it.incarnation, it.draining)),
-            );
+            let gone = self.note_gone(&view, &mut down_since);
+            let standing = |it: &Node| (it.incarnation, it.draining, gone.contains(&it.info.name));
+            let stores = Vec::from_iter(view.nodes.iter().filter(|it| may_have_copies(it)).map(standing));
             let is_first = running(&view).next().is_some_and(|node| node.info.name == *links.name());
-            let down = view.nodes.iter().filter(|it| it.info.roles.store && !it.health.up).count();
+            let down = view.nodes.iter().filter(|it| may_have_copies(it) && !it.health.up).count();
             // While so many stores are down, a second reading would settle no more than the first.
             let owed = view.record.query_log_owed;
             let is_owed = owed.is_some() && (down < COPIES || owed != tried);
             let has_cause = is_owed || stores != known || compared.elapsed() >= COMPARE_INTERVAL;
             let mut is_due = is_first && view.chain.is_some() && has_cause;
+            // The first node may have been the one that was gone, and know nothing of the copies that stand in for its own.
+            is_due |= stores != known && known.iter().any(|&(_, _, was_gone)| was_gone);
             drop(view);
             if is_first && looked.elapsed() >= links.archive.rest(compared.elapsed(), LOOK_INTERVALS) {
                 looked = Instant::now();
@@ -163,6 +166,16 @@ impl QueryLog {
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "could not compare the query log's copies"),
             }
         }
+    }
+
+    /// Returns the stores that have been down for longer than a restart takes.
+    fn note_gone(&self, view: &State, down_since: &mut BTreeMap<NodeName, Instant>) -> BTreeSet<NodeName> {
+        let down = view.nodes.iter().filter(|it| it.info.roles.store && !it.health.up).map(|it| &it.info.name);
+        *down_since = down.map(|it| (it.clone(), down_since.get(it).copied().unwrap_or_else(Instant::now))).collect();
+        let gone = down_since.iter().filter(|(_, since)| since.elapsed() >= self.links.timeouts.down);
+        let gone = BTreeSet::from_iter(gone.map(|(store, _)| store.clone()));
+        self.links.upkeep.gone.lock().clone_from(&gone);
+        gone
     }
 
     async fn has_lost_slots(&self) -> Result<bool> {

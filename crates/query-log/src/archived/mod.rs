@@ -2,6 +2,7 @@
 //!
 //! A store keeps its `copies` within a `share` of its disk. `placement` picks the stores, for a new object and for one
 //! that a comparison (`compare`) finds short. A store compares as it starts (`refill`), and one node afterwards (`mend`).
+//! A node that has given up the store role takes no copies, and still gives those that it has.
 
 mod calls;
 mod compare;
@@ -23,11 +24,11 @@ use archive::{Archive, Error};
 use bytes::Bytes;
 use calls::Fetch;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{NodeInfo, NodeName};
+use ledger::{Node, NodeInfo, NodeName};
 use net::Routes;
 use placement::Placer;
 use refill::Refill;
-use share::Share;
+use share::{Need, Share};
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::path::PathBuf;
@@ -87,6 +88,8 @@ pub(crate) struct Upkeep {
     refill: parking_lot::Mutex<Refill>,
     /// Whether this node has met an object that lacked a copy, since it last compared them all.
     is_in_doubt: AtomicBool,
+    /// The stores that have been down for so long that others copy their part.
+    gone: parking_lot::Mutex<BTreeSet<NodeName>>,
     /// How many objects this node has put back in the archive.
     mended: AtomicU64,
 }
@@ -97,7 +100,7 @@ impl Upkeep {
         let share = Arc::new(Share::open(copies::Copies::new(beside), gauge, archive));
         calls::serve(&share, routes);
         let refill = Refill::at_start(&share.copies).into();
-        Self { share, refill, is_in_doubt: false.into(), mended: 0.into() }
+        Self { share, refill, is_in_doubt: false.into(), gone: Default::default(), mended: 0.into() }
     }
 }
 
@@ -141,7 +144,7 @@ impl Objects {
             (Err(Error::Damaged { .. }), None) => return Ok(None),
             (found, _) => return Ok(found?),
         };
-        let fetches = stream::iter(stores(links, name)).map(|it| async move { fetch(links, &it.name, name).await });
+        let fetches = stream::iter(sources(links, name)).map(|node| async move { fetch(links, &node, name).await });
         let Some(bytes) = fetches.buffer_unordered(CONCURRENT_CALLS).filter_map(ready).next().await else {
             return otherwise;
         };
@@ -175,7 +178,9 @@ impl Objects {
         let needed = links.ledger.view().nodes.iter().filter(|node| node.takes_writes()).count().clamp(1, COPIES);
         let placer = &Placer::new(links, self, true, None);
         let replicate = |name: String| async move {
-            let Some(placed) = placer.place(&name, &BTreeSet::new()).await? else { return Ok(Replication::Lost) };
+            let Some(placed) = placer.place(&name, &BTreeSet::new(), Need::New).await? else {
+                return Ok(Replication::Lost);
+            };
             let is_done = placed.copies + placed.declined >= needed;
             links.upkeep.is_in_doubt.fetch_or(is_done && placed.is_short, Relaxed);
             anyhow::Ok(if is_done { Replication::Done } else { Replication::Refused })
@@ -187,6 +192,18 @@ impl Objects {
 
 async fn fetch(links: &Links, store: &NodeName, name: &str) -> Option<Bytes> {
     links.transfer(store, &Fetch(name.into()), links.timeouts.read).await.flatten().ok()?
+}
+
+/// Whether it is or has been a store. The ledger keeps the capacity of one that has given up the role.
+fn may_have_copies(node: &Node) -> bool {
+    node.info.roles.store || node.capacity_bytes.is_some()
+}
+
+/// The nodes that are up and may have an object: the stores, and then the former ones.
+fn sources(links: &Links, name: &str) -> Vec<NodeName> {
+    let view = links.ledger.view();
+    let former = view.nodes.iter().filter(|node| may_have_copies(node) && !node.info.roles.store && node.health.up);
+    stores(links, name).into_iter().map(|store| store.name).chain(former.map(|node| node.info.name.clone())).collect()
 }
 
 /// The stores that are up, in the order in which they are given an object.

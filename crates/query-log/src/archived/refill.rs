@@ -2,7 +2,7 @@
 
 use super::compare::{Scope, compare};
 use super::copies::Copies;
-use super::{PAST_SHARE, Problem};
+use super::{PAST_SHARE, Problem, may_have_copies};
 use crate::QueryLog;
 use crate::spool::unless_absent;
 use anyhow::{Result, ensure};
@@ -47,7 +47,7 @@ fn mark(copies: &Copies) -> PathBuf {
 }
 
 impl QueryLog {
-    /// Whether this node is a store that may lack copies, so that no other disk should be replaced yet.
+    /// Whether this node may lack copies, or has yet to hand them on, so that no other disk should be replaced yet.
     ///
     /// One that has only restarted does not wait for an archive that is in trouble.
     pub fn awaits_copies(&self) -> bool {
@@ -55,22 +55,29 @@ impl QueryLog {
         refill == Refill::NewDisk || (refill == Refill::Unchecked && !self.has_archive_trouble())
     }
 
-    /// It ends once this node has its copies, or is no store.
+    /// It ends once this node has its copies. One that has given up the store role hands its own on.
     pub(crate) async fn refill(&self) {
         let (links, refill) = (&self.links, *self.links.upkeep.refill.lock());
         Problem::NewDisk.set(links, refill == Refill::NewDisk);
-        let is_store = loop {
+        let (is_store, has_been_store) = loop {
             let view = links.ledger.view();
             let own = view.nodes.get(links.name()).filter(|it| it.incarnation == links.ledger.vitals().incarnation());
             if let Some(own) = own.filter(|own| own.health.up && view.chain.is_some()) {
-                break own.info.roles.store;
+                break (own.info.roles.store, may_have_copies(own));
             }
             drop(view);
             sleep(POLL_INTERVAL).await;
         };
-        while is_store && let Err(error) = self.compare_at_start(refill).await {
-            tracing::warn!(error = format!("{error:#}"), "could not get this store's copies of the query log yet");
-            if refill != Refill::NewDisk {
+        let scopes: &[_] = match (is_store, refill) {
+            // Its own come first, so that the new stores of a restored cluster share the work.
+            (true, Refill::NewDisk) => &[Scope::Own, Scope::Stores { leaving: None }],
+            (true, Refill::Unchecked) => &[Scope::Newest],
+            (false, _) if has_been_store => &[Scope::Stores { leaving: None }],
+            _ => &[],
+        };
+        while let Err(error) = self.compare_at_start(scopes).await {
+            tracing::warn!(error = format!("{error:#}"), "could not compare this node's copies of the query log yet");
+            if !is_store || refill != Refill::NewDisk {
                 links.upkeep.is_in_doubt.store(true, Relaxed);
                 break;
             }
@@ -86,13 +93,7 @@ impl QueryLog {
         links.upkeep.share.copies.run(end).await.ok();
     }
 
-    async fn compare_at_start(&self, refill: Refill) -> Result<()> {
-        let scopes: &[_] = match refill {
-            // Its own come first, so that the new stores of a restored cluster share the work.
-            Refill::NewDisk => &[Scope::Own, Scope::Stores { leaving: None }],
-            Refill::Unchecked => &[Scope::Newest],
-            Refill::Done => &[],
-        };
+    async fn compare_at_start(&self, scopes: &[Scope<'_>]) -> Result<()> {
         for &scope in scopes {
             ensure!(!compare(&self.links, scope).await?.has_failed_itself, "it cannot list or take them");
         }

@@ -34,6 +34,18 @@ pub(super) enum Verdict {
     TooOld,
     /// It is larger than the whole share.
     TooLarge,
+    /// It only stands in, and the share has no room to spare.
+    NotNeeded,
+}
+
+/// Why a store is given a copy.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Need {
+    /// It lets the spools go, so it may take the room that they may.
+    New,
+    Repair,
+    /// It stands in for that of a store which is down. It pushes out no other, which might be an object's last.
+    StandIn,
 }
 
 pub(crate) struct Share {
@@ -56,6 +68,14 @@ struct Old {
     bytes: Option<Bytes>,
 }
 
+impl Old {
+    fn read(copies: &Copies, name: String) -> io::Result<Self> {
+        let bytes = copies.read(&name).ok().flatten();
+        let time = bytes.as_ref().map_or(Timestamp::MIN, |bytes| time_of(&name, bytes));
+        Ok(Self { time, room: copies.room(&name)?, name, bytes })
+    }
+}
+
 impl Share {
     pub fn open(copies: Arc<Copies>, gauge: Gauge, archive: Archive) -> Self {
         let noted = fs::read(copies.dir.join(DROPPED_FILE)).ok().and_then(|text| line::parse(text.get(1..)?));
@@ -63,13 +83,15 @@ impl Share {
         Self { copies, gauge, archive, usage: Default::default(), writes: Default::default(), dropped }
     }
 
-    /// The copy of an object that `is_new` lets the spools go, so it may take the room that they may.
-    pub(super) async fn keep(&self, name: String, bytes: Bytes, is_new: bool) -> Result<Verdict> {
+    pub(super) async fn keep(&self, name: String, bytes: Bytes, need: Need) -> Result<Verdict> {
+        let is_new = need == Need::New;
         let (space, room) = (self.space().await?, room_for(bytes.len()));
         let (share, mut usage) = (room::share(&space), self.usage.lock().await);
         let excess = (*usage + room).saturating_sub(share);
         let time = || time_of(&name, &bytes);
-        if room > share {
+        if need == Need::StandIn && excess > 0 {
+            return Ok(Verdict::NotNeeded);
+        } else if room > share {
             return self.note_dropped(time()).await.map(|()| Verdict::TooLarge);
         } else if excess > 0 && self.has(name.clone()).await {
             return Ok(Verdict::Kept);
@@ -99,6 +121,15 @@ impl Share {
             *usage = usage.saturating_sub(unused);
         }
         Ok(written.map(|_| Verdict::Kept)?)
+    }
+
+    /// Removes a copy that two other stores have.
+    pub(super) async fn take_back(&self, name: String) -> Result<()> {
+        let old = self.copies.run(move |copies| Old::read(copies, name)).await?;
+        self.read_back(&old).await?;
+        let mut usage = self.usage.lock().await;
+        *usage = usage.saturating_sub(self.copies.run(move |copies| copies.remove(&old.name)).await?);
+        Ok(())
     }
 
     /// Counts the copies, since an operator may have removed some, and drops what is over the share, as after an upgrade.
@@ -206,9 +237,7 @@ fn count(copies: &Copies) -> io::Result<u64> {
 fn oldest(copies: &Copies, mut room: u64) -> io::Result<Vec<Old>> {
     let next = |(folders, names): &mut (VecDeque<String>, VecDeque<String>)| loop {
         if let Some(name) = names.pop_front() {
-            let bytes = copies.read(&name).ok().flatten();
-            let time = bytes.as_ref().map_or(Timestamp::MIN, |bytes| time_of(&name, bytes));
-            return io::Result::Ok(Some(Old { time, room: copies.room(&name)?, name, bytes }));
+            return Old::read(copies, name).map(Some);
         }
         let Some(folder) = folders.pop_front() else { return Ok(None) };
         *names = copies.list(&folder)?.into();

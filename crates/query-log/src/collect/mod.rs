@@ -11,11 +11,11 @@ pub(crate) use turn::{Place, Turns};
 use crate::account::{Account, Finding};
 use crate::archived::{Objects, Replication, newest_on_stores};
 use crate::calls::{Read, Release};
-use crate::line::Splitter;
+use crate::line::{self, Damaged, Splitter};
 use crate::piece::{Packer, Piece};
 use crate::round::{self, Books, Head, Round, RoundId};
 use crate::spool::LastRound;
-use crate::stream::{MARKS, StreamId};
+use crate::stream::{Header, MARKS, StreamId};
 use crate::{Entry, Filter, Loss, QueryLog};
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
@@ -210,6 +210,9 @@ impl<'a> Pass<'a> {
         let all = BTreeSet::from_iter(streams.into_keys().chain(books.accounts.open.keys().copied()));
         let ((spent, failed), before) = (Default::default(), &head.round.books);
         let mut pass = Self { log, survey, began: now, books, before, packer, filter, bytes_read: 0, spent, failed };
+        for entry in pass.survey.retractions.values().flatten().filter_map(|(_, line)| line::parse(line.get(1..)?)) {
+            pass.packer.add(entry);
+        }
         for stream in all {
             if filter.is_some() || pass.bytes_read < ROUND_BYTES {
                 pass.take(stream).await?;
@@ -298,9 +301,7 @@ impl<'a> Pass<'a> {
             self.bytes_read += bytes.len() as u64;
             block_in_place(|| {
                 splitter.push(&bytes, read.1.end == length, |text, through| {
-                    let Ok(text) = text else { return end = End::Damaged };
-                    // The header is no entry.
-                    let entry = serde_json::from_slice::<Entry>(text).ok();
+                    let Ok(entry) = text.and_then(parse_entry) else { return end = End::Damaged };
                     if end == End::Whole {
                         account.archived = start + through;
                         account.newest = entry.iter().map(|entry| entry.time).fold(account.newest, Ord::max);
@@ -340,7 +341,8 @@ impl<'a> Pass<'a> {
             let round = self.survey.listings.contains_key(node).then_some(round);
             let (copies, was_read) =
                 (self.spent.remove(node).unwrap_or_default(), round.is_some() && !self.failed.contains(node));
-            let release = Release { round, was_read, is_copied, copies, marks: marks.clone() };
+            let retractions = self.survey.retractions.get(node).into_iter().flatten().map(|(id, _)| *id).collect();
+            let release = Release { round, was_read, is_copied, copies, marks: marks.clone(), retractions };
             async move { links.call(node, &release, links.timeouts.collect).await }
         });
         join_all(Vec::from_iter(releases)).await;
@@ -356,11 +358,19 @@ impl<'a> Pass<'a> {
     }
 }
 
+/// `None` for a stream's header, which is its only other line.
+fn parse_entry(text: &[u8]) -> Result<Option<Entry>, Damaged> {
+    serde_json::from_slice(text)
+        .map(Some)
+        .or_else(|_| serde_json::from_slice::<Header>(text).map(|_| None))
+        .or(Err(Damaged))
+}
+
 /// How the reading of a copy ended.
 #[derive(Clone, Copy, PartialEq)]
 enum End {
     Whole,
-    /// The lines that pass their checksums were taken.
+    /// The lines that can be read were taken.
     Damaged,
     Unread,
 }

@@ -10,6 +10,7 @@ use crate::roster::{self, Disks, Roster};
 use crate::spool::{LastRound, Listing};
 use crate::starts::Starts;
 use crate::stream::{MARKS, Mark, StreamId};
+use crate::write::Retraction;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -36,6 +37,8 @@ pub(super) struct Survey {
     pub answering: Vec<NodeName>,
     pub listings: BTreeMap<NodeName, Listing>,
     marks: BTreeMap<StreamId, Mark>,
+    /// Each node's that no two spools are known to have.
+    pub retractions: BTreeMap<NodeName, Vec<Retraction>>,
     /// The objects in the archive all of whose marks it has taken over.
     pub marked: Vec<String>,
     /// Whether one of those is damaged, and its writer cannot say instead how far the stream got.
@@ -58,7 +61,7 @@ impl Survey {
             let (reports, kept) = tokio::join!(links.call(node, &Seal, timeout), links.call(node, &Witnessed, timeout));
             Some((node, reports.ok()?, kept.flatten().ok()))
         });
-        let mut witnessed = BTreeMap::new();
+        let (mut witnessed, mut retractions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         let (mut answering, mut next, mut marks) = (Vec::new(), NextStreams::default(), BTreeMap::new());
         for (node, reports, kept) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
             answering.push(node.clone());
@@ -66,6 +69,7 @@ impl Survey {
             for report in reports {
                 next.0.insert(report.next.writer, report.next.number);
                 marks.extend(report.marks);
+                retractions.entry(node.clone()).or_default().extend(report.retractions);
             }
         }
 
@@ -113,6 +117,7 @@ impl Survey {
             answering,
             listings,
             marks,
+            retractions,
             marked,
             has_damaged_mark,
         })

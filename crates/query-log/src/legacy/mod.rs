@@ -12,7 +12,7 @@ pub use backup::restore;
 pub(crate) use spools::spool_files;
 
 use crate::collect::Collected;
-use crate::line::Splitter;
+use crate::line::{Damaged, Splitter};
 use crate::links::{Links, running};
 use crate::piece::Packer;
 use crate::{Entry, Loss};
@@ -138,9 +138,8 @@ impl Import {
                 Err(error) => return Ok(Err(error)),
             };
             block_in_place(|| {
-                splitter.push(part.as_deref().unwrap_or_default(), part.is_none(), |text, _| match text {
-                    Ok(text) => self.add_text(text, is_whole),
-                    Err(_) => is_whole = false,
+                splitter.push(part.as_deref().unwrap_or_default(), part.is_none(), |text, _| {
+                    is_whole &= text.and_then(|text| self.add_text(text, is_whole)).is_ok();
                 });
             });
             self.packer.pack_if_full().await?;
@@ -150,15 +149,17 @@ impl Import {
         }
     }
 
-    /// A text that does not parse was cut short before it counted.
-    fn add_text(&mut self, text: &[u8], is_whole: bool) {
-        match serde_json::from_slice(text) {
-            Ok(entry) => self.add(entry),
+    /// A text that is no JSON was cut short before it counted.
+    fn add_text(&mut self, text: &[u8], is_whole: bool) -> Result<(), Damaged> {
+        if let Ok(entry) = serde_json::from_slice(text) {
+            self.add(entry);
+        } else if let Ok(loss) = serde_json::from_slice::<Loss>(text) {
             // A restore's gap would stand for a restored log that is whole.
-            Err(_) => self
-                .losses
-                .extend(serde_json::from_slice(text).ok().filter(|it: &Loss| is_whole || !it.is_restore_gap())),
+            self.losses.extend((is_whole || !loss.is_restore_gap()).then_some(loss));
+        } else if serde_json::from_slice::<serde::de::IgnoredAny>(text).is_ok() {
+            return Err(Damaged);
         }
+        Ok(())
     }
 
     fn add(&mut self, entry: Entry) {

@@ -99,8 +99,7 @@ impl Head {
     pub async fn settle_by_branches(&self, objects: &Objects, accounts: &mut Accounts) -> Result<()> {
         for branch in self.round.branches.iter().chain(&self.branches) {
             if !accounts.are_whole()
-                && let Some(round) = Round::read(objects, branch.round).await?
-                && branch.time.is_none_or(|time| time == round.time)
+                && let Some(round) = branch.read(objects).await?
             {
                 accounts.settle_by(&round.books.accounts);
             }

@@ -156,6 +156,20 @@ async fn read_slot(archive: &Archive, slot: u64) -> Result<Option<Entry>> {
     }
 }
 
+impl Branch {
+    /// `None` if its round cannot be read.
+    pub async fn read(&self, objects: &Objects) -> Result<Option<Round>> {
+        let round = match (Round::read(objects, self.round).await?, self.round) {
+            // All that was known of it is its slot, whose number need not be its own.
+            (None, RoundId { number: slot, nonce: None }) => {
+                Round::read(objects, RoundId::read(&objects.archive, slot).await?.0).await?
+            }
+            (round, _) => round,
+        };
+        Ok(round.filter(|round| self.time.is_none_or(|time| time == round.time)))
+    }
+}
+
 impl Span {
     pub fn last(&self) -> RoundId {
         RoundId { number: *self.rounds.end(), nonce: self.nonce }
@@ -169,7 +183,7 @@ impl Span {
 }
 
 impl Round {
-    /// `None` if it has no whole copy.
+    /// `None` if it has no whole copy. Otherwise it has the number of `id`, so every walk to earlier rounds ends.
     pub async fn read(objects: &Objects, id: RoundId) -> Result<Option<Self>> {
         let mut bytes = objects.get(&id.name()).await?;
         if bytes.is_none()
@@ -186,7 +200,9 @@ impl Round {
             };
         }
         let context = || format!("cannot read round {} of the query log", id.number);
-        bytes.map(|bytes| Self::decode(&bytes).with_context(context)).transpose()
+        let round = bytes.map(|bytes| Self::decode(&bytes).with_context(context)).transpose()?;
+        // A new archive gives its first slots to later rounds.
+        Ok(round.filter(|round| round.id.number == id.number))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {

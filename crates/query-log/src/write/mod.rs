@@ -5,13 +5,17 @@
 mod holders;
 mod marks;
 mod outgoing;
+mod retractions;
 mod task;
+
+pub(crate) use retractions::Retraction;
 
 use crate::links::Links;
 use crate::stream::{Mark, StreamId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use marks::Marks;
+use retractions::Retractions;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use task::Task;
@@ -21,13 +25,17 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) struct Writer {
     queue: mpsc::UnboundedSender<Message>,
     pub marks: Arc<Marks>,
+    pub retractions: Arc<Retractions>,
     links: Arc<Links>,
 }
 
 enum Message {
     Line(Bytes, Option<Waiter>),
-    Seal(oneshot::Sender<Report>),
+    Seal(oneshot::Sender<Sealed>),
 }
+
+/// The stream that will be opened next, and the marks of those before it.
+type Sealed = (StreamId, Vec<(StreamId, Mark)>);
 
 /// Told that a line counts, and in which stream.
 type Waiter = oneshot::Sender<Result<StreamId>>;
@@ -38,13 +46,14 @@ pub(crate) struct Report {
     /// The stream that it will open next.
     pub next: StreamId,
     pub marks: Vec<(StreamId, Mark)>,
+    pub retractions: Vec<Retraction>,
 }
 
 impl Writer {
     pub fn start(links: Arc<Links>, has_long_lines: bool) -> Self {
         let ((queue, queued), marks) = (mpsc::unbounded_channel(), Arc::<Marks>::default());
         let task = Task::new(links.clone(), marks.clone(), has_long_lines);
-        let writer = Self { queue, marks: marks.clone(), links: links.clone() };
+        let writer = Self { queue, marks: marks.clone(), retractions: Arc::default(), links: links.clone() };
         writer.links.home.spawn(net::supervisor::vital("writing the query log", async move {
             tokio::select! {
                 () = links.thread.run(task.run(queued)) => {}
@@ -73,6 +82,9 @@ impl Writer {
     pub fn seal(&self) -> impl Future<Output = Option<Report>> + use<> {
         let (reply, report) = oneshot::channel();
         self.queue.send(Message::Seal(reply)).ok();
-        async { report.await.ok() }
+        let retractions = self.retractions.clone();
+        async move {
+            report.await.ok().map(|(next, marks)| Report { next, marks, retractions: retractions.for_collector() })
+        }
     }
 }

@@ -3,7 +3,7 @@
 use super::holders::{self, HOLDERS, SHUNNED, Troubles};
 use super::marks::Marks;
 use super::outgoing::Outgoing;
-use super::{Message, Report, Waiter};
+use super::{Message, Sealed, Waiter};
 use crate::links::Links;
 use crate::spool::{Append, Refusal};
 use crate::stream::{Header, Holder, StreamId};
@@ -47,7 +47,7 @@ struct Sealing {
     /// The serial number of the first line that it need not wait for.
     before: u64,
     since: Instant,
-    reply: oneshot::Sender<Report>,
+    reply: oneshot::Sender<Sealed>,
 }
 
 /// A stream, the place of one of its holders, and that one's reply, or why there is none.
@@ -255,7 +255,7 @@ impl Task {
         while let Some(sealing) = self.sealings.pop_front_if(is_due) {
             let streams = std::mem::take(&mut self.earlier).into_iter().chain(self.current.take());
             streams.for_each(|stream| self.end(stream, false));
-            sealing.reply.send(Report { next: self.next_stream, marks: self.marks.all() }).ok();
+            sealing.reply.send((self.next_stream, self.marks.all())).ok();
         }
         if self.current.is_none() && !self.pending.is_empty() {
             self.open(self.choose());

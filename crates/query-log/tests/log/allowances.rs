@@ -1,6 +1,6 @@
 //! What one user may add to the log.
 
-use crate::rig::{Cluster, eventually, name, noise};
+use crate::rig::{Cluster, KEEP, eventually, name, noise};
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use ledger::Command;
@@ -98,4 +98,15 @@ async fn disks_that_others_fill_take_no_allowance_away() -> Result<()> {
     }
     assert_eq!(flood(&cluster, 4000).await.len(), 4000);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_renews_no_allowance() -> Result<()> {
+    let mut cluster = on_disks_of(200 << 20).await?;
+    cluster.maintain(0);
+    cluster.ask(0, &noise(1 << 20)).await?;
+    eventually("a note of it", async || cluster.spool(0).join("allowances").exists()).await;
+    cluster.restart([0], KEEP).await?;
+    assert!(cluster.ask(0, &noise(4 << 10)).await.is_err_and(|error| error.to_string().contains("a day")));
+    cluster.log(0).request("ben", noise(4 << 10)).record(Ok(None)).await
 }

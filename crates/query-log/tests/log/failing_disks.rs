@@ -49,3 +49,23 @@ async fn copies_that_cannot_be_read_are_named_and_kept_until_one_can() -> Result
     assert!(cluster.holders("on bad sectors").is_empty());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_passes_its_checksum_and_is_no_entry_is_named() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    for question in ["before", "spoilt", "after"] {
+        cluster.ask(0, question).await?;
+    }
+    let spoil = |line: &str| match line.find('{').filter(|_| line.contains("spoilt")) {
+        Some(start) => {
+            let text = line[start..].replace("nonce", "?????");
+            format!("{:08x} {:016x} {text}", text.len(), xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+        }
+        None => line.into(),
+    };
+    (0..2).try_for_each(|nth| {
+        cluster.alter(nth, "spoilt", |all| Vec::from_iter(all.split('\n').map(spoil)).join("\n"))
+    })?;
+    assert_eq!(cluster.summary().await?, of(&["before", "after"], &["n0"]));
+    Ok(())
+}

@@ -9,6 +9,7 @@ mod disks;
 #[path = "../../../net/tests/failing_disk/mod.rs"]
 mod failing_disk;
 mod failing_disks;
+mod handing_on;
 mod lens;
 mod losses;
 mod migration;
@@ -16,6 +17,7 @@ mod reading;
 mod refilling;
 mod releasing;
 mod requests;
+mod retractions;
 mod rig;
 mod room;
 mod second_copies;

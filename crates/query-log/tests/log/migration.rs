@@ -191,3 +191,17 @@ async fn a_stray_piece_gives_its_sound_frames_and_is_held_until_the_archive_has_
     assert_eq!(cluster.summary().await?, of(&["first", "last"], &[]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_line_of_an_old_spool_that_is_no_entry_is_named() -> Result<()> {
+    let (mut cluster, _) = upgraded(Vec::new()).await?;
+    for nth in 0..3 {
+        let text = lines(&[entry(200, "spoilt".into())]).replace("request", "???????");
+        fs::write(cluster.spool(nth).join(SPOOL_FILE), text)?;
+        cluster.maintain(nth);
+    }
+    await_the_end(&cluster).await;
+    let (requests, losses) = cluster.summary().await?;
+    assert!(requests == ["stored"] && !losses.is_empty(), "{requests:?}, {losses:?}");
+    Ok(())
+}

@@ -35,6 +35,7 @@ pub const PATIENT: Timeouts = Timeouts {
     collect: LONG,
     turn: LONG,
     read: LONG,
+    down: LONG,
 };
 
 /// For tests in which the archive hangs.
@@ -67,6 +68,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<usize, Node>,
     /// For the nodes that start from now on.
     pub timeouts: Timeouts,
+    /// Likewise. A node that is not named has them all.
+    pub roles: BTreeMap<usize, Roles>,
     /// The nodes that have ever been stopped.
     stopped: BTreeSet<usize>,
 }
@@ -110,8 +113,8 @@ impl Cluster {
         ledger.apply(Command::Found(Genesis::default().into()))?;
         let (store, dir, zones) =
             (MemoryStore::new(ledger.clone()), tempfile::tempdir()?, Vec::from_iter(zones.chars()));
-        let (credentials, nodes, stopped) = (net::testing::credentials(), BTreeMap::new(), BTreeSet::new());
-        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes, timeouts, stopped };
+        let (credentials, (nodes, roles, stopped)) = (net::testing::credentials(), Default::default());
+        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes, timeouts, roles, stopped };
         for nth in 0..cluster.zones.len() {
             cluster.start(nth).await?;
         }
@@ -124,7 +127,12 @@ impl Cluster {
 
     fn info(&self, nth: usize, address: String) -> NodeInfo {
         let zone = Some(self.zones[nth]).filter(|zone| *zone != ' ').map(String::from);
-        NodeInfo { name: name(nth), address, zone, roles: Roles::ALL }
+        NodeInfo { name: name(nth), address, zone, roles: self.roles.get(&nth).copied().unwrap_or(Roles::ALL) }
+    }
+
+    pub async fn add(&mut self, zone: char) -> Result<()> {
+        self.zones.push(zone);
+        self.start(self.zones.len() - 1).await
     }
 
     pub async fn start(&mut self, nth: usize) -> Result<()> {

@@ -1,6 +1,6 @@
 //! A log that outgrows its share of the disks.
 
-use crate::rig::{Cluster, NEW_DISK, eventually, noise};
+use crate::rig::{Cluster, NEW_DISK, covers, eventually, noise};
 use anyhow::Result;
 use archive::Fault;
 use std::collections::BTreeSet;
@@ -71,6 +71,33 @@ async fn copies_over_the_share_go_only_once_the_archive_is_seen_to_have_them() -
     eventually("no copy", async || cluster.stored(1).is_empty()).await;
     for name in long {
         assert!(cluster.archive.archive().get(&name).await?.is_some());
+    }
+    Ok(())
+}
+
+/// A new archive numbers its slots from 1, so those come to have the numbers of the lost rounds.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_past_the_share_is_named_once_the_archive_is_lost_and_the_rest_is_read() -> Result<()> {
+    for (lost_rounds, later_rounds) in [(8, 1), (20, 24)] {
+        let cluster = Cluster::of_three_stores().await?;
+        let mut asked = Vec::new();
+        while cluster.rounds().await < lost_rounds {
+            cluster.ask_and_archive("lost").await?;
+        }
+        let lost = cluster.read(Default::default(), None).await?.0;
+        cluster.lose_second_copies()?;
+        for nth in 0..3 + later_rounds {
+            if nth == 3 {
+                cluster.lose_archive().await?;
+            }
+            asked.push(nth.to_string());
+            cluster.ask_and_archive(&nth.to_string()).await?;
+        }
+        let audit = cluster.reader().check().await;
+        assert!(audit.error.is_none() && !audit.unreadable.is_empty(), "{audit:?}");
+        let (entries, losses) = cluster.read(Default::default(), None).await?;
+        assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.request)), asked);
+        assert!(lost.iter().all(|entry| losses.iter().any(|loss| covers(loss, entry.time))), "{losses:?}");
     }
     Ok(())
 }

@@ -124,9 +124,9 @@ async fn a_collector_whose_archive_is_slow_is_passed_over_by_one_whose_archive_i
     Ok(())
 }
 
-/// What a collector says to a node whose spool it could not list: no round, not read, not copied, no copies and no marks.
+/// What a collector says to a node whose spool it could not list: no round, not read, not copied, and no copies, marks or retractions.
 #[derive(Default, Serialize, Deserialize)]
-struct Release(Option<()>, bool, bool, Vec<()>, Vec<()>);
+struct Release(Option<()>, bool, bool, Vec<()>, Vec<()>, Vec<()>);
 
 impl Call for Release {
     const NAME: &'static str = "query-log/release";

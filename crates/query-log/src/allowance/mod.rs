@@ -7,6 +7,8 @@
 //!
 //! The first is as tight as a busy program allows: at 8,000 questions a second, it fills the share of three disks of 50 GB in hours.
 
+mod saving;
+
 use crate::room::SHARE_DIVISOR;
 use ledger::State;
 use parking_lot::Mutex;
@@ -14,6 +16,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 /// An ordinary question's text is stored in no more.
 pub(crate) const SHORT_BYTES: usize = 256;
@@ -117,6 +120,8 @@ struct Usage {
     all: f64,
     long: f64,
     at: Instant,
+    /// How much of either allowance has been taken since the last save, as a fraction.
+    unsaved: f64,
 }
 
 impl Usage {
@@ -124,7 +129,7 @@ impl Usage {
         let passed = now.saturating_duration_since(self.at);
         let left = |used: f64, limit: u64, period| (used - limit as f64 * passed.div_duration_f64(period)).max(0.0);
         let (all, long) = (left(self.all, limits.burst, BURST_PERIOD), left(self.long, limits.daily, DAY));
-        Self { all, long, at: self.at.max(now) }
+        Self { all, long, at: self.at.max(now), ..self }
     }
 }
 
@@ -133,12 +138,15 @@ pub(crate) struct Allowances {
     users: Mutex<HashMap<String, Usage>>,
     /// The most that the stores have reported. A disk that others fill reports less, and questions must go on beside it.
     capacity: AtomicU64,
+    /// Told when a save should not wait for its usual time.
+    is_save_due: Notify,
 }
 
 impl Allowances {
     /// `None` until a store has said how much room it has.
     pub fn limits(&self, view: &State) -> Option<Limits> {
-        let capacity = view.nodes.iter().filter_map(|node| node.capacity_bytes).reduce(u64::saturating_add)?;
+        let stores = view.nodes.iter().filter(|node| node.info.roles.store);
+        let capacity = stores.filter_map(|node| node.capacity_bytes).reduce(u64::saturating_add)?;
         let capacity = self.capacity.fetch_max(capacity, Relaxed).max(capacity);
         Some(Limits::new(capacity, view.nodes.iter().filter(|node| node.info.roles.query).count()))
     }
@@ -150,7 +158,7 @@ impl Allowances {
         let (bytes, mut users) = (bytes as f64, self.users.lock());
         if !users.contains_key(user) {
             users.retain(|_, usage| matches!(usage.at(now, limits), left if left.all + left.long > 0.0));
-            users.insert(user.into(), Usage { all: 0.0, long: 0.0, at: now });
+            users.insert(user.into(), Usage { all: 0.0, long: 0.0, at: now, unsaved: 0.0 });
         }
         let usage = users.get_mut(user).expect("it was added above");
         *usage = usage.at(now, limits);
@@ -166,6 +174,10 @@ impl Allowances {
         }
         usage.all += bytes;
         usage.long += if charge == Charge::Long { bytes } else { 0.0 };
+        usage.unsaved += bytes / if charge == Charge::Long { daily.min(burst) } else { burst };
+        if usage.unsaved >= saving::MOST_UNSAVED || (charge == Charge::Long && usage.long > daily) {
+            self.is_save_due.notify_one();
+        }
         Ok(())
     }
 }
