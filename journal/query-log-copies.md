@@ -31,7 +31,7 @@ Four things decided against ordinary files.
 | If the spools lead nowhere, the stores' newest round does. A check joins whatever else it lists and does not reach | `collect/mod.rs`, `archived/mend.rs` |
 | The copies take a tenth of a disk. The oldest give way, after the archive's were read | `archived/share.rs` |
 | A store compares before it is ready | `archived/refill.rs` |
-| One user could fill the log's room in an hour at the soonest, and in thirty days with long texts | `allowance.rs` |
+| One user could fill the log's room in an hour at the soonest, and in thirty days with long texts | `allowance/` |
 
 ## Smaller choices
 
@@ -56,6 +56,6 @@ Four things decided against ordinary files.
 
 ## What it leaves
 
-- While a store is down, the objects that it had stay on one other store and in the archive, until it is back or removed. Files are copied after 22 s. A surplus copy of the log would push out an older one, and nothing takes it back.
 - While no store takes copies but the spools take entries, each round carries the account of every stream that waits.
-- A user's allowance is kept in memory, so a node's restart renews it.
+
+Two more gaps have been closed since: [a down store's part](bugs/down-store-leaves-one-copy-of-the-log.md), and [allowances across a restart](bugs/restart-renews-allowances.md).

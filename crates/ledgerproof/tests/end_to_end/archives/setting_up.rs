@@ -120,6 +120,22 @@ async fn set_archive_draws_no_key_in_place_of_one_that_was_moved_away() -> Resul
     Ok(())
 }
 
+/// A query node has both keys that a restore asks for, so a new key would shut out earlier backups along with it.
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_a_removed_nodes_key_opens_what_is_archived_after_a_rotation() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
+    run(init(site, "cluster", REMOTE_HOSTS).arg("--archive=shared"))?;
+    let archive_of = |node: &str| setup::Config::load(&dir.join(node).with_extension("toml"))?.open_archive();
+    let removed = archive_of("n3")?;
+    for _ in 0..3 {
+        run(Command::new(&site.binary).args(["rotate-credentials", "--dir", text(&dir)]))?;
+    }
+    archive_of("n1")?.put("later", "a secret".into()).await?;
+    assert_eq!(removed.get("later").await?, Some("a secret".into()));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_are_added_at_once_are_all_listed() -> Result<()> {
     let turn = Turn::take().await?;
