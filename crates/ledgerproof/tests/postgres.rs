@@ -232,6 +232,31 @@ async fn a_transaction_never_certifies_more_than_its_bound_holds() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_provisional_transaction_ends_once_a_fork_has_replaced_its_block() -> Result<()> {
+    const TIP: &str = "SELECT block, hash FROM blocks ORDER BY block DESC LIMIT 1";
+    let world = World::certified(&format!("{SMALL_CHAIN}fork_rate = 0")).await?;
+    let (session, other) = (Session::of_admin(&world).await?, Session::of_admin(&world).await?);
+    session.rows("SET provisional = on").await?;
+    // A slow cluster may miss a doomed branch, and then gets another.
+    loop {
+        let root = world.chain.rpc().head().await?.number;
+        world.chain.control("fork", &json!({"depth": 30})).await?;
+        let begin_past_the_root = || async {
+            let tip = session.rows(&format!("ROLLBACK; BEGIN; {TIP}")).await?.concat();
+            let block: u64 = tip.split('|').next().unwrap_or_default().parse()?;
+            require(block > root + 3, "the tip is not stored").map(|()| (block, tip))
+        };
+        let (block, tip) = until("the branch", begin_past_the_root).await?;
+        world.cluster.certified(block.max(root + 40)).await?;
+        if other.rows(&format!("SELECT block, hash FROM blocks WHERE block = {block}")).await? != [&*tip] {
+            assert_starts(&session.refusal(TIP).await, "40001");
+            return Ok(());
+        }
+        assert_eq!(session.rows(TIP).await?, [tip]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_session_pins_versions_by_number_and_content() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let session = Session::of_admin(&world).await?;

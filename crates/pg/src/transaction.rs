@@ -15,6 +15,7 @@ use tokio::time::Instant;
 const VIEW_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_SAVEPOINTS: usize = 1000;
 const MAX_NAME_BYTES: usize = 256;
+const REPLACED: &str = "another history has replaced its block";
 
 /// `SET LOCAL` changes only `now`.
 #[derive(Clone)]
@@ -174,7 +175,10 @@ impl Transaction {
         backend.user(&view)?;
         check_undisputed(Some(*bound), &view)?;
         if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
-            return Ok((snapshot.clone(), user.clone()));
+            let stands = snapshot.stands_in(&view).await?;
+            return stands.then(|| (snapshot.clone(), user.clone())).ok_or_else(|| gone(REPLACED));
+        } else if bound.block >= Some(view.log.linked_end()) {
+            return Err(gone(REPLACED));
         }
         // The user's funds may have grown, and their digest with them. A version's number is never given to other funds.
         let again = Ask {
@@ -188,7 +192,7 @@ impl Transaction {
         let (mut snapshot, _) = pin(backend, again).await?;
         (snapshot.stamp.funds_digest, snapshot.horizon) = (bound.funds_digest, *horizon);
         if snapshot.stamp != *bound {
-            return Err(gone("another history has replaced its block"));
+            return Err(gone(REPLACED));
         }
         self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
         Ok((snapshot, user.clone()))

@@ -1,9 +1,9 @@
 //! Everything that stays fixed while a statement, or a transaction, runs.
 
-use crate::bound::time_of;
+use crate::bound::{hash_and_time, time_of};
 use crate::tables::holders::Holders;
 use crate::{Ask, Bound, QueryError, Stamp};
-use ledger::View;
+use ledger::{State, View};
 use locator::Locator;
 use segment::Decoder;
 use sql::watermark::{Horizon, Stated};
@@ -85,6 +85,13 @@ impl Snapshot {
 
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    /// Whether a later `view` still has its block. A fork may have replaced a provisional one.
+    pub async fn stands_in(&self, view: &State) -> Result<bool, QueryError> {
+        let Some(block) = self.stamp.block.filter(|_| !self.stamp.certified) else { return Ok(true) };
+        Ok(block < view.log.linked_end()
+            && Some(hash_and_time(view, &*self.store, block).await?.0) == self.stamp.block_hash)
     }
 
     /// Fails while no block can be answered for.

@@ -214,3 +214,16 @@ async fn a_correlated_total_may_stand_beside_a_subquery_and_have_a_condition() {
     let spread = "select max(block) - min(block) + (select 10) from blocks where block / 4 = k and block < 99";
     expect(&[(of_each(total), "-1,14"), (of_each(spread), "-1,13")]).await;
 }
+
+#[tokio::test]
+async fn a_number_in_an_aggregates_order_is_a_constant() {
+    let (cluster, rows) = (Cluster::new().await, "from (values (1, 30), (2, 10), (3, 20)) t(k, v)");
+    let session = cluster.engine().session(cluster.engine().pin(Default::default()).await.unwrap(), &user(None));
+    for key in ["1", "+1", "1 desc", "0", "-1", "7", "$1"] {
+        let sql = format!(
+            "select string_agg(v::text, ',' order by {key}, v), array_to_string(array_agg(v order by {key}, v), ',') {rows}"
+        );
+        let answer = session.run(&*sql, vec![query::Param::Number("1".into())]).await.expect(&sql);
+        assert_eq!(to_json(answer).await.unwrap()["rows"], serde_json::json!([["10,20,30", "10,20,30"]]), "{sql}");
+    }
+}

@@ -77,6 +77,7 @@ impl Preparer<'_> {
                     frames::with_bare_offsets(window)?;
                 }
                 constants::make_literal(expr);
+                constants::bracket_sort_keys(expr);
                 rewrite(expr, self.params)?
             }
             _ => {}
