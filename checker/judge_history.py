@@ -297,6 +297,8 @@ def clean_errors(case: Case) -> Verdicts:
 def _may_be_invalid(case: Case, entry: Entry) -> bool:
     if entry.kind in ("close", "close_again"):
         return any(it.ask["name"] == entry.ask["name"] and it.may_precede(entry) for it in case.history.of("close"))
+    if "past_bound" in entry.ask.get("note", {}):
+        return True
     # A provisional cursor may be of a block that has been replaced.
     return case.certifies_no_block(entry) or bool(entry.ask.get("note", {}).get("orphanable"))
 

@@ -343,7 +343,7 @@ class DoctoredRecords(unittest.TestCase):
             self.caught_in(judge_answers.finality, victim, lambda e: e.reply.pop("final"))
 
     def test_a_final_answer_that_changes_at_a_later_bound(self) -> None:
-        final = next(e for e in self.honest.answers("sql") if e.reply["final"] and "query" in e.ask["note"])
+        final = next(e for e in self.honest.answers("sql") if e.reply["final"] and "query" in e.ask.get("note", {}))
         changes: list[history.Json] = [{}, {"rows": [["another"]]}, {"warnings": ["Negative balances: 1."]}]
         for change in changes:
             later = replace(final, reply=final.reply | {"block": final.reply["block"] + 64} | change)

@@ -6,7 +6,7 @@
 
 **Cause.** In PostgreSQL only a query's own `ORDER BY` counts columns. DataFusion also does that inside an aggregate, by the columns of its input. We had mended the keys of queries and of groups, and its windows and `WITHIN GROUP` are right.
 
-**Fix.** Such a literal is put in brackets once parameters are filled in, and DataFusion then takes it for a constant.
+**Fix.** Such a literal is put in brackets once parameters are filled in, and DataFusion then takes it for a constant. Our first try did that too early, and a later rewrite took the brackets away.
 
 **Cost.** None.
 

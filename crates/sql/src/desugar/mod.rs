@@ -36,7 +36,10 @@ pub fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<()
     lists::spell_out(statement, params.unwrap_or_default())?;
     let mut preparer = Preparer { params, numbers: HashMap::new() };
     statement.try_walk(|step| preparer.visit(step))?;
-    twins::tell_apart(statement)
+    twins::tell_apart(statement)?;
+    // It comes last, since the step before takes brackets away.
+    statement.each_expr(constants::bracket_sort_keys);
+    Ok(())
 }
 
 struct Preparer<'a> {
@@ -77,7 +80,6 @@ impl Preparer<'_> {
                     frames::with_bare_offsets(window)?;
                 }
                 constants::make_literal(expr);
-                constants::bracket_sort_keys(expr);
                 rewrite(expr, self.params)?
             }
             _ => {}
