@@ -111,14 +111,18 @@ async fn intervals_and_pages_lose_no_warning() -> Result<()> {
         if by_month["unexplained"] != whole["unexplained"] || by_month["undecoded"] != whole["undecoded"] {
             faults.push(format!("{kind} by month: {}", by_month["warnings"]));
         }
-        let totals = [("fund", "Oak".into()), ("at", "1279".into()), ("totals", "true".into())];
-        let totals = world.client().get(&format!("/v1/{kind}"), &totals).await?.ok()?;
-        assert_eq!((&totals["rows"], lines(&totals)), (&json!(2), lines(&whole)));
     }
     let item = ask(&world, &format!("holdings Ash --by-wallet --of-token {} --token-id 2 --at 1000", address(4)))?;
     assert_eq!(item["holdings"].as_array().map(Vec::len), Some(2));
     faults.extend((item["unexplained"]["tokens"] != 1).then(|| format!("an item by wallet: {}", item["warnings"])));
     assert!(faults.is_empty(), "{faults:#?}");
+
+    for kind in ["holdings", "statement"] {
+        let whole = ask(&world, &format!("{kind} Oak --at 1279"))?;
+        let totals = [("fund", "Oak".into()), ("at", "1279".into()), ("totals", "true".into())];
+        let totals = world.client().get(&format!("/v1/{kind}"), &totals).await?.ok()?;
+        assert_eq!((&totals["rows"], lines(&totals)), (&json!(2), lines(&whole)));
+    }
     Ok(())
 }
 
