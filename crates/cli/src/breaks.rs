@@ -66,7 +66,7 @@ pub enum Breaks {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Accepts the loss of entries that no store and no archive has, so that their registers go on without them
+    /// Accepts the loss of entries and attachments that no store and no archive has, so that their registers go on without them
     GiveUp,
 }
 
@@ -156,7 +156,10 @@ impl Breaks {
             }
             Self::GiveUp => {
                 let reply: Value = client.json(&Call::new(Method::POST, &["registers", "losses"]).fenced()).await?;
-                format.print(&reply, &Rows::pick(&reply["given_up"], "first_entry last_entry"))?;
+                let attachments = reply["attachments"].as_array().into_iter().flatten();
+                let attachments = attachments.map(|sha256| json!({"attachment": sha256}));
+                let files = reply["given_up"].as_array().into_iter().flatten().cloned().chain(attachments).collect();
+                format.print(&reply, &Rows::pick(&files, "first_entry last_entry attachment"))?;
             }
         }
         Ok(ExitCode::SUCCESS)

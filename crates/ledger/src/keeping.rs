@@ -69,7 +69,7 @@ impl State {
                 Lack { unarchived, is_lost: unarchived > 0 && self.losses_in(certified).next().is_some(), unstored: 0 }
             }
             Kind::Registers => {
-                let lost = self.lost_workpapers().len();
+                let lost = self.lost_papers().count();
                 let unarchived = (self.unarchived_workpapers() + lost) as u64;
                 Lack { unarchived, is_lost: lost > 0, unstored: self.unstored_workpapers() as u64 }
             }

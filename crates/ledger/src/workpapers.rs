@@ -5,11 +5,15 @@
 
 use crate::command::require;
 use crate::stored::Rules;
-use crate::{FileId, Refusal, Revision, State, Subject, User};
+use crate::{CopyName, File, FileId, Refusal, Revision, State, Subject, User};
 use corvid::{B256, Height};
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// So many entries may be made while the archive is copied, and the copy still has all from before.
+const EARLIER_FILES: usize = 10_000;
 
 /// The end of some first entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,19 @@ pub struct Part {
     pub topics: Topics,
     /// The entry by which an admin accepted its loss.
     pub given_up_by: Option<u64>,
+    /// Whether the entries between its loss and that one are kept, as far as they can be. 0.7.0 dropped them.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub salvages: bool,
+}
+
+/// A file of entries before it was extended. Only the archive has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Earlier {
+    /// The entries before its part.
+    pub before: u64,
+    pub end: End,
+    pub file: File,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,6 +135,11 @@ pub struct Head {
     /// The last time that a restore or an operator's choice gave up whatever had come after the end.
     #[serde(default)]
     pub went_back: Option<WentBack>,
+    /// The newest, oldest first. A restore falls back on them, since a copy of a running cluster's archive may have a later
+    /// record than packs.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub earlier: Vector<Earlier>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,10 +173,14 @@ pub struct Append {
     /// Whether `part` begins with the entries of the last part, and replaces it. So files stay few.
     pub extends_last: bool,
     pub attachments: Vec<(B256, FileId)>,
-    /// Parts that [are lost](State::lost_workpapers).
+    /// Parts that [are lost](State::lost_papers), or whose objects are.
     pub gives_up: Vec<u64>,
     /// Who must still have this token and these rights.
     pub author: User,
+    /// Attachments that are lost.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub gives_up_attachments: Vec<B256>,
 }
 
 impl Change {
@@ -169,6 +195,16 @@ impl Change {
 impl Head {
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         self.papers.values().flatten().copied()
+    }
+
+    /// Whether it is still [an object](Paper::object) of the archive.
+    pub fn is_object(&self, paper: Paper) -> bool {
+        self.papers.get(&paper) == Some(&None)
+    }
+
+    /// The packs that the archive must keep, though they may have no listed file.
+    pub fn earlier_packs(&self) -> impl Iterator<Item = CopyName> {
+        self.earlier.iter().filter_map(|it| Some(it.file.archived?.pack))
     }
 
     /// The files of entries that a backup lacked when it was restored, and that nobody has given up.
@@ -199,11 +235,16 @@ impl Head {
     /// As a cluster has it that is founded from a backup.
     pub fn for_backup(&self) -> Self {
         let papers = self.papers.keys().map(|&paper| (paper, None::<FileId>)).collect();
-        Self { before_last: self.end, added_at: Revision::default(), papers, ..self.clone() }
+        Self { before_last: self.end, added_at: Revision::default(), papers, earlier: Vector::new(), ..self.clone() }
     }
 }
 
 impl Rules {
+    /// Earlier files of entries are remembered, more can be given up, and less is dropped with it.
+    fn confines_lost_papers(self) -> bool {
+        self > Self::V0_7
+    }
+
     fn skips_breaks_by_microseconds(self) -> bool {
         self > Self::V0_7
     }
@@ -254,13 +295,11 @@ impl State {
             .count()
     }
 
-    /// The parts that no store and no archive has, as far as is known, and that nobody has given up.
-    pub fn lost_workpapers(&self) -> Vec<u64> {
+    /// Those that no store and no archive has, as far as is known, and that nobody has given up.
+    pub fn lost_papers(&self) -> impl Iterator<Item = Paper> {
         let is_gone = |id| self.files.get(id).is_none_or(|it| it.copies.is_empty() && it.archive_copy().is_none());
-        let is_lost =
-            |&first: &u64| self.workpapers.papers.get(&Paper::Entries(first)).is_none_or(|id| id.is_some_and(is_gone));
-        let kept = self.workpapers.parts.iter().filter(|(_, part)| part.given_up_by.is_none());
-        kept.map(|(first, _)| *first).filter(is_lost).collect()
+        let gone = self.workpapers.papers.iter().filter(move |(_, id)| id.is_some_and(is_gone));
+        self.workpapers.unlisted_parts().chain(gone.map(|(paper, _)| *paper))
     }
 
     /// Returns the files that it replaces.
@@ -279,30 +318,49 @@ impl State {
     }
 
     fn append_workpaper(&mut self, append: Append) -> Result<Vec<FileId>, Refusal> {
-        let Append { after, digest, mut topics, last_break, part, extends_last, attachments, gives_up, author } =
-            append;
+        let Append { after, digest, mut topics, last_break, part, extends_last, attachments, author, .. } = append;
+        let parts = append.gives_up.into_iter().map(Paper::Entries);
+        let gives_up = Vec::from_iter(parts.chain(append.gives_up_attachments.into_iter().map(Paper::Attachment)));
         if after != self.workpapers.end || self.awaits_workpaper() {
             return Err(Refusal::Taken);
         }
         if !self.access.lists(&author) {
             return Err(Refusal::Overtaken(Subject::user(&author.name)));
         }
-        let lost = if gives_up.is_empty() { Vec::new() } else { self.lost_workpapers() };
-        require!(gives_up.iter().all(|it| lost.contains(it)), "a file of entries has come back, and is not given up");
+        let confines = self.rules.confines_lost_papers();
+        let lost = if gives_up.is_empty() { BTreeSet::new() } else { self.lost_papers().collect() };
+        // Only the writer can see that an object is lost.
+        let is_lost = |paper: &Paper| lost.contains(paper) || (confines && self.workpapers.is_object(*paper));
+        require!(gives_up.iter().all(is_lost), "a file of entries has come back, and is not given up");
         let (head, end) = (&mut self.workpapers, End { entries: after.entries + 1, digest });
-        let is_extended =
-            |(first, it): &&(u64, Part)| extends_last && it.given_up_by.is_none() && !lost.contains(first);
+        let is_extended = |(first, it): &&(u64, Part)| {
+            let paper = Paper::Entries(*first);
+            extends_last && it.given_up_by.is_none() && !lost.contains(&paper) && !gives_up.contains(&paper)
+        };
         let last = head.parts.get_max().filter(is_extended);
         require!(last.is_some() == extends_last, "there is no file of entries to extend");
         last.inspect(|(_, last)| topics.add(&last.topics));
         let first = last.map_or(after.entries, |(first, _)| *first);
-        head.parts.insert(first, Part { end, topics, given_up_by: None });
+        if confines && let Some(file) = head.papers.get(&Paper::Entries(first)).and_then(|id| self.files.get((*id)?)) {
+            head.earlier.push_back(Earlier {
+                before: first,
+                end: after,
+                file: File { copies: Vec::new(), ..file.clone() },
+            });
+            if head.earlier.len() > EARLIER_FILES {
+                head.earlier.pop_front();
+            }
+        }
+        head.parts.insert(first, Part { end, topics, given_up_by: None, salvages: false });
         (head.before_last, head.end, head.added_at, head.last_break) = (after, end, self.revision, last_break);
 
         let mut replaced = Vec::new();
-        for first in gives_up {
-            head.parts[&first].given_up_by = Some(end.entries);
-            replaced.extend(head.papers.remove(&Paper::Entries(first)).flatten());
+        for paper in gives_up {
+            if let Paper::Entries(first) = paper {
+                let part = &mut head.parts[&first];
+                (part.given_up_by, part.salvages) = (Some(end.entries), confines);
+            }
+            replaced.extend(head.papers.remove(&paper).flatten());
         }
         let attachments = attachments.into_iter().map(|(sha256, id)| (Paper::Attachment(sha256), id));
         for (paper, id) in attachments.chain([(Paper::Entries(first), part)]) {

@@ -40,6 +40,6 @@ pub use sql::exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgr
 pub use sql::parse::{hold_tree, parse, tree_bytes, walk};
 pub use sql::{CATALOG, Mistake, QueryError, SCHEMA, supported, tables::is_index_function, watermark::Horizon};
 pub use supervision::revocation;
-pub use tables::breaks::BreaksSource;
+pub use tables::breaks::{BreaksScan, BreaksSource};
 pub use tables::index::{Cells, HoldingsSource, List, Listed, Owner};
 pub use tables::registries::Extra;

@@ -2,33 +2,22 @@
 
 use futures::FutureExt;
 use ledger::{Period, State};
-use query::{Ask, BreaksSource, QueryError};
+use query::{Ask, BreaksScan, BreaksSource, QueryError};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use workpapers::{Basis, Closed, Compared, Error, Reader, Workpapers};
 
-/// What the rows of one scan may take, since they are held at once.
-const MAX_BYTES: usize = 256 << 20;
-
 /// The entries are read on the caller's runtime, which is the store's.
 pub fn source(workpapers: Arc<Workpapers>) -> BreaksSource {
     let runtime = Handle::current();
-    Arc::new(move |view, user, funds, period| {
-        let (workpapers, mut bytes) = (workpapers.clone(), 0);
-        let read = move |reader: Reader| {
-            let fitting = reader.rows(funds.as_ref(), period)?.map(|row| {
-                bytes += row.bytes();
-                (bytes <= MAX_BYTES).then_some(row)
-            });
-            let advice = "name their funds with `fund = ...`, or use `breaks list`";
-            let too_many = || Error::Limit(format!("the breaks take over {} MiB: {advice}", MAX_BYTES >> 20));
-            fitting.collect::<Option<_>>().ok_or_else(too_many)
-        };
+    Arc::new(move |BreaksScan { view, user, funds, period }, cursor| {
+        let workpapers = workpapers.clone();
+        let read = move |reader: Reader| reader.scan(funds.as_deref(), period, cursor);
         let task = admission::spawn_on(&runtime, async move { workpapers.read(&view, &user, read).await });
         task.caught()
             .map(|outcome| match outcome {
-                Ok(Ok(rows)) => Ok(rows),
-                Ok(Err(Error::Limit(why))) => Err(QueryError::Limit(why)),
+                Ok(Ok(step)) => Ok(step),
+                Ok(Err(Error::Halt(halt))) => Err(QueryError::Busy(halt.to_string())),
                 Ok(Err(error)) => Err(QueryError::Unavailable(error.to_string())),
                 Err(error) => Err(QueryError::Unavailable(error.to_string())),
             })

@@ -84,12 +84,14 @@ impl Backup {
     }
 }
 
-/// The files of the registers that an archive lacks, by what a backup has of them.
+/// The files of the registers that an archive lacks, by what a backup and the archive's earlier files have of them.
 #[derive(Default)]
 pub struct Rescue {
     pub whole: BTreeSet<Paper>,
     /// Files of entries that have grown since the backup, each as it was then.
     beginnings: BTreeMap<Paper, Part>,
+    /// The same from the archive itself, where it has more of them than the backup.
+    earlier: BTreeMap<Paper, (Part, Bytes)>,
     /// How many it does not have whole.
     lost: usize,
 }
@@ -114,21 +116,39 @@ impl Rescue {
         Self { lost: lacking.len() - rescue.whole.len(), ..rescue }
     }
 
+    /// The entries that are known to be there of the part which follows `before`.
+    pub fn reach(&self, before: u64) -> u64 {
+        let paper = Paper::Entries(before);
+        let beginning = self.beginnings.get(&paper).or(self.earlier.get(&paper).map(|it| &it.0));
+        if self.whole.contains(&paper) { u64::MAX } else { beginning.map_or(before, |it| it.end.entries) }
+    }
+
+    /// Takes the `file` of a longer beginning.
+    pub fn add_earlier(&mut self, before: u64, beginning: Part, file: Bytes) {
+        self.beginnings.remove(&Paper::Entries(before));
+        self.earlier.insert(Paper::Entries(before), (beginning, file));
+    }
+
     pub fn tell(&self) {
         if let count @ 1.. = self.whole.len() {
             eprintln!("note: the archive lacks {count} files of the registers of breaks, which the backup has whole");
         }
-        for part in self.beginnings.values() {
+        let of_backup = self.beginnings.values().map(|part| ("the backup", part));
+        for (source, part) in of_backup.chain(self.earlier.values().map(|(part, _)| ("an earlier file", part))) {
             let last = part.end.entries;
             eprintln!(
-                "note: the archive lacks a file of the registers' entries, which the backup has up to entry {last}"
+                "note: the archive lacks a file of the registers' entries, which {source} has up to entry {last}"
             );
         }
         note_lacking_papers(self.lost);
     }
 
-    /// Has the cluster that starts from `state` on `archive` take them from `backup`.
+    /// Has the cluster that starts from `state` on `archive` take them.
     pub async fn carry_out(mut self, backup: Option<&Backup>, archive: &Archive, state: &mut State) -> Result<()> {
+        for (paper, (beginning, file)) in self.earlier {
+            archive.put(&paper.object(), file).await?;
+            state.replace_paper(paper, Some(beginning));
+        }
         let count = self.whole.len() + self.beginnings.len();
         let Some(backup) = backup.filter(|_| count > 0) else { return Ok(()) };
         let papers = backup.unpack(archive, |it| self.whole.contains(it) || self.beginnings.contains_key(it)).await?;
@@ -154,7 +174,7 @@ fn note_lacking_papers(count: usize) {
     if count > 0 {
         eprintln!(
             "note: {count} files of the registers of breaks are missing. The registers and packages that need them are refused \
-             until an admin runs `breaks give-up`, or a lost attachment's break is explained anew"
+             until an admin runs `breaks give-up`"
         );
     }
 }

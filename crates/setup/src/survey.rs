@@ -6,10 +6,10 @@ use anyhow::Result;
 use archive::Error;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::keeping::Kind;
-use ledger::workpapers::Paper;
+use ledger::workpapers::{Earlier, Paper, Part};
 use ledger::{CopyName, File, FileId, State};
 use std::collections::{BTreeSet, HashMap, HashSet};
-use store::OfflineStore;
+use store::{OfflineStore, Store};
 
 const FILES_AT_ONCE: usize = 16;
 
@@ -61,7 +61,7 @@ impl<'a> Survey<'a> {
         Ok(lacking)
     }
 
-    /// What the backup can give of the files of the registers that the archive lacks.
+    /// What can be had of the files of the registers that the archive lacks.
     pub async fn rescue(&mut self, state: &State) -> Result<Rescue> {
         self.read(state, state.listed(Kind::Registers).flat_map(|(_, files)| files)).await?;
         let mut lacking = BTreeSet::from_iter(state.workpapers.unlisted_parts());
@@ -72,7 +72,18 @@ impl<'a> Survey<'a> {
             };
             lacking.extend((!is_whole).then_some(paper));
         }
-        Ok(Rescue::plan(lacking, &state.workpapers, self.old.backup.as_ref()))
+        let mut rescue = Rescue::plan(lacking.clone(), &state.workpapers, self.old.backup.as_ref());
+        for &Earlier { before, end, ref file } in state.workpapers.earlier.iter().rev() {
+            let part = state.workpapers.parts.get(&before).filter(|_| lacking.contains(&Paper::Entries(before)));
+            let adds = |part: &&Part| rescue.reach(before) < end.entries && end.entries < part.end.entries;
+            let Some(part) = part.filter(adds) else { continue };
+            self.read(state, [file].into_iter()).await?;
+            if self.is_whole(file) {
+                let bytes = OfflineStore::new(&self.old.archive, state)?.read_all(file).await?;
+                rescue.add_earlier(before, Part { end, ..part.clone() }, bytes);
+            }
+        }
+        Ok(rescue)
     }
 
     async fn has_object(&self, paper: Paper) -> Result<bool> {

@@ -1,6 +1,6 @@
 //! Entries as they are stored: a line of JSON each. They are kept for good, so a field is only ever added, with a default.
 
-use crate::{Fate, Result, require};
+use crate::{ByFund, Fate, Funds, Result, require};
 use api::MAX_ATTACHED_BYTES;
 use corvid::{Address, Asset, B256, Height, Millis, TokenId};
 use jiff::Timestamp;
@@ -8,7 +8,7 @@ use ledger::workpapers::Topics;
 use ledger::{Access, Holder, PeriodName, User};
 use reconciliation::{Amount, Money, Policy, transactions::Netting};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 /// Of one explanation.
@@ -41,8 +41,32 @@ pub enum Act {
     },
     Explain(Target, Explanation),
     Approve(Target),
-    /// An admin accepts the loss of the parts that follow these numbers of entries.
-    GiveUp(Vec<u64>),
+    /// An admin accepts these losses.
+    GiveUp(Vec<Lost>),
+}
+
+/// A file that nobody has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Lost {
+    /// The one that follows this many entries.
+    Part(u64),
+    /// By its SHA-256.
+    Attachment(B256),
+}
+
+impl Lost {
+    /// The parts, and the attachments.
+    pub(crate) fn split(files: &[Self]) -> (Vec<u64>, Vec<B256>) {
+        let (mut parts, mut attachments) = (Vec::new(), Vec::new());
+        for file in files {
+            match *file {
+                Self::Part(before) => parts.push(before),
+                Self::Attachment(sha256) => attachments.push(sha256),
+            }
+        }
+        (parts, attachments)
+    }
 }
 
 /// What a run has made of a break.
@@ -63,7 +87,16 @@ pub enum Outcome {
     Passed,
 }
 
-/// A break, in the run that is the entry `run`. The rest is what that run is about, in case its entry is lost.
+impl Outcome {
+    pub(crate) fn finding(&self) -> Option<&Finding> {
+        match self {
+            Self::Opened(finding) | Self::Kept(_, finding) | Self::Moved(_, finding) => Some(finding),
+            Self::Gone(..) | Self::Unproved | Self::Passed => None,
+        }
+    }
+}
+
+/// A break, in the run that is the entry `run`. The rest is what its author saw, in case earlier entries are lost.
 #[derive(Serialize, Deserialize)]
 pub struct Target {
     pub(crate) id: BreakId,
@@ -71,6 +104,11 @@ pub struct Target {
     pub(crate) register: PeriodName,
     pub(crate) fund: String,
     pub(crate) block: Height,
+    /// 0.7.0 kept neither this, nor the entry of the explanation that stood.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) difference: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) explanation: Option<u64>,
 }
 
 impl Act {
@@ -89,8 +127,8 @@ impl Act {
 
     pub(crate) fn topics(&self) -> Topics {
         let (funds, block) = match self {
-            Self::Run { terms, .. } => (Vec::from_iter(&terms.funds), terms.basis.block),
-            Self::Explain(target, _) | Self::Approve(target) => (vec![&target.fund], target.block),
+            Self::Run { terms, .. } => (Vec::from_iter(terms.funds.iter()), terms.basis.block),
+            Self::Explain(target, _) | Self::Approve(target) => (vec![&*target.fund], target.block),
             Self::GiveUp(_) => return Topics::default(),
         };
         let mut topics = Topics { blocks: Some((block, block)), ..Topics::default() };
@@ -136,7 +174,7 @@ pub struct Terms {
     pub register: PeriodName,
     pub basis: Basis,
     /// It says nothing of any other fund.
-    pub funds: BTreeSet<String>,
+    pub funds: Funds,
     /// Of transactions: the moments whose rows it has compared.
     pub booked_ms: Option<RangeInclusive<Millis>>,
     /// Of transactions: the last block in which a movement was looked for.
@@ -148,14 +186,14 @@ pub struct Terms {
     pub policy: Option<Policy>,
     pub method: Method,
     /// The funds that it has compared wallet by wallet.
-    pub by_wallet: BTreeSet<String>,
+    pub by_wallet: Funds,
     /// How many differences of each fund the policy has set aside.
-    pub set_aside: BTreeMap<String, u64>,
+    pub set_aside: ByFund<u64>,
     /// Whether the small differences together reach the threshold. They are then saved as breaks.
     pub is_material_in_aggregate: bool,
     /// If so, each fund's part of their gross value. 0.7.0 did not keep that.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub small_values: BTreeMap<String, Money>,
+    #[serde(default, skip_serializing_if = "ByFund::is_empty")]
+    pub small_values: ByFund<Money>,
     /// How many disputes had been resolved when it was saved.
     #[serde(default)]
     pub resolved_disputes: usize,
@@ -185,7 +223,7 @@ impl Method {
 
 impl Terms {
     /// Whether the small differences of just some funds reach the threshold.
-    pub(crate) fn is_material_for(&self, is_chosen: impl Fn(&String) -> bool) -> bool {
+    pub(crate) fn is_material_for(&self, is_chosen: impl Fn(&str) -> bool) -> bool {
         let value: Money = self.small_values.iter().filter(|it| is_chosen(it.0)).map(|it| it.1).sum();
         let reaches = self.policy.as_ref().is_some_and(|policy| policy.is_reached_by(&value));
         self.is_material_in_aggregate && (reaches || self.small_values.is_empty())

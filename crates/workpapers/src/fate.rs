@@ -16,6 +16,8 @@ pub enum Fate {
     OtherEdges,
     /// 0.7.0 kept no witness.
     Unproved,
+    /// The run that had found it last is lost, so what this one has shown may be about another difference.
+    LostRun,
     /// It is never stored: it follows from the other registers.
     Superseded,
 }
@@ -41,6 +43,7 @@ impl Fate {
             Self::OtherLists => "The later run had other wallets for the fund, or another token list or decoder.",
             Self::OtherReading => "The later run read the books with other options.",
             Self::OtherEdges => "The later run was of a period with other edges.",
+            Self::LostRun => "The last run that found it is lost. Save the books again.",
             Self::Unproved => "The later run was saved by 0.7.0, which kept no proof. Save it again.",
         })
     }

@@ -14,20 +14,55 @@ pub(crate) struct Hole {
     pub last: u64,
     /// With those of the later entries that build on it.
     pub topics: Topics,
-    /// Its registers go on after this entry, from where they stood before the hole.
+    /// Its registers go on after this entry.
     pub given_up_by: Option<u64>,
+    /// Whether the entries up to there are [salvaged](crate::salvage). 0.7.0 dropped them.
+    pub salvages: bool,
+}
+
+/// The entries between which an entry may build on lost ones.
+#[derive(Clone, Copy)]
+pub(crate) struct Missing {
+    pub before: u64,
+    pub last: u64,
+}
+
+/// What the holes mean for a later entry.
+pub(crate) enum Bearing {
+    Nothing,
+    /// It counts as missing too.
+    Hides,
+    Salvages(Missing),
 }
 
 #[derive(Default)]
 pub(crate) struct Holes(pub Vec<Hole>);
 
 impl Holes {
-    /// Whether the entry `number` may build on one that is missing. If so, it is missing too.
-    pub fn swallow(&mut self, number: u64, act: &Act) -> bool {
-        let Some(register) = act.register().filter(|_| !self.0.is_empty()).map(key) else { return false };
+    /// Those on which the entry `number` may build take on its topics.
+    pub fn bearing_on(&mut self, number: u64, act: &Act) -> Bearing {
+        let Some(register) = act.register().filter(|_| !self.0.is_empty()).map(key) else { return Bearing::Nothing };
         let holds =
             |it: &&mut Hole| it.given_up_by.is_none_or(|end| number < end) && it.topics.registers.may_have(&register);
-        self.0.iter_mut().filter(holds).map(|hole| hole.topics.add(&act.topics())).count() > 0
+        let mut holes = Vec::from_iter(self.0.iter_mut().filter(holds));
+        holes.iter_mut().for_each(|hole| hole.topics.add(&act.topics()));
+        match holes.first().zip(holes.last()) {
+            None => Bearing::Nothing,
+            Some(_) if holes.iter().any(|hole| hole.given_up_by.is_none() || !hole.salvages) => Bearing::Hides,
+            Some((first, last)) => Bearing::Salvages(Missing { before: first.before, last: last.last }),
+        }
+    }
+
+    /// For whoever is shown a register's breaks as the run that is the entry `run` has them.
+    pub fn warnings(&self, register: PeriodName, run: u64) -> impl Iterator<Item = String> {
+        let bears = move |it: &&Hole| it.given_up_by > Some(run) && it.topics.registers.may_have(&key(register));
+        self.0.iter().filter(bears).map(|Hole { before, last, .. }| {
+            format!(
+                "The entries {} to {last} were lost, and may have been of this register. So breaks may be missing, or stand \
+                 as they did earlier. Save the books again.",
+                before + 1
+            )
+        })
     }
 
     pub fn open(&self) -> impl Iterator<Item = &Hole> {

@@ -7,24 +7,32 @@
 
 mod entry;
 mod fate;
+mod footprint;
+mod funds;
 mod holes;
 mod listing;
 mod loaded;
 mod log;
 mod reach;
 mod registers;
+mod room;
 mod run;
+mod run_index;
+mod salvage;
+mod scan;
 mod schedule;
 mod sign_off;
 mod standing;
 #[cfg(test)]
 mod tests;
 
-pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Method, Terms};
+pub use entry::{Act, Attachment, Basis, BreakId, Compared, EventId, Explanation, Finding, Lost, Method, Terms};
 pub use fate::{Fate, Witness};
+pub use funds::{ByFund, Funds};
 pub use listing::{Cursor, Filter, History, InPeriod, Page, RegisterRow, Row, RunRow, SavedRun};
-pub use log::{ClosedPeriods, Request, Workpapers};
+pub use log::{ClosedPeriods, GivenUp, Request, Workpapers};
 pub use registers::{Closed, Reader, Registers, Saved};
+pub use scan::{SCAN_STEP_BYTES, ScanCursor};
 pub use schedule::{LastRun, Schedule, ScheduledRun};
 pub use sign_off::Named;
 pub use standing::State;
@@ -50,6 +58,8 @@ pub enum Error {
     /// The same request may be sent again.
     #[error("{0}")]
     Unavailable(String),
+    #[error(transparent)]
+    Halt(#[from] admission::Halt),
     #[error(transparent)]
     Ledger(#[from] ledger::LedgerError),
     #[error("the register's files are unavailable: {0}")]

@@ -4,14 +4,15 @@ use crate::reach::warnings_of_rows;
 use crate::registers::{Register, Seen, key};
 use crate::standing::{Run, Step};
 use crate::{
-    Attachment, Basis, BreakId, Closed, Compared, Error, EventId, Finding, Method, Reader, Result, Saved, State,
+    Attachment, Basis, BreakId, Closed, Compared, Error, EventId, Finding, Funds, Method, Reader, Result, Saved, State,
 };
+use admission::Metered;
 use corvid::{B256, Height};
 use jiff::Timestamp;
 use ledger::PeriodName;
 use reconciliation::Policy;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::{fmt, str::FromStr};
 
 #[derive(Clone, Debug, Serialize)]
@@ -220,12 +221,13 @@ impl<'a> Reader<'a> {
     /// Those that compared a fund which the user may see.
     pub(crate) fn runs(&self, register: &'a Register) -> impl DoubleEndedIterator<Item = &'a Run> + use<'a> {
         let (user, through) = (self.user, self.through);
-        let is_visible = move |run: &Run| user.funds.as_ref().is_none_or(|own| !own.is_disjoint(&run.terms.funds));
+        let is_visible =
+            move |run: &Run| user.funds.as_ref().is_none_or(|own| run.terms.funds.among(own).next().is_some());
         register.runs.iter().map(|run| &**run).filter(move |run| run.origin.entry <= through && is_visible(run))
     }
 
     /// Fails if a hole may hide a break of some funds, or of any, that the user may see.
-    fn check_funds(&self, chosen: Option<&BTreeSet<String>>) -> Result<()> {
+    pub(crate) fn check_funds(&self, chosen: Option<&BTreeSet<String>>) -> Result<()> {
         let funds = chosen.or(self.user.funds.as_ref());
         self.registers.holes.check(|it| funds.is_none_or(|all| all.iter().any(|fund| it.funds.may_have(fund))))
     }
@@ -248,7 +250,7 @@ impl<'a> Reader<'a> {
                 cleared,
             })
         };
-        Ok(self.registers.by_name.values().filter_map(row).collect())
+        Ok(Metered(self.registers.by_name.values().filter_map(row)).collect())
     }
 
     /// Up to `limit` breaks, by ID.
@@ -259,8 +261,9 @@ impl<'a> Reader<'a> {
         let register = this.registers.by_name.get(&key(name)).filter(|it| this.runs(it).next().is_some());
         let register =
             register.ok_or_else(|| Error::NotFound(format!("there is no register {name} that you may see")))?;
-        if let Some(period) = period {
-            let funds = register.series.keys().map(|(_, fund)| fund.as_str());
+        if let Some(period) = period.filter(|_| this.registers.holes.open().next().is_some()) {
+            let sets = HashSet::<&Funds>::from_iter(register.runs.iter().map(|run| &run.terms.funds));
+            let funds = sets.into_iter().flat_map(Funds::iter);
             let mut listed = funds.filter(|&it| this.user.may_see(it) && filter.fund.is_none_or(|fund| fund == it));
             listed.try_for_each(|fund| this.check_period(period, fund))?;
         }
@@ -280,30 +283,23 @@ impl<'a> Reader<'a> {
         };
         let start = register.breaks.partition_point(|&id| cursor.is_some_and(|it| id <= it.last));
         let mut wanted = register.breaks[start..].iter().filter_map(|&id| this.visible(id, period).filter(is_wanted));
-        let breaks = Vec::from_iter(wanted.by_ref().take(limit).map(|it| this.row_of(it, period)));
+        let breaks = Vec::from_iter(Metered(wanted.by_ref().take(limit).map(|it| this.row_of(it, period))));
         let next =
             wanted.next().and(breaks.last()).map(|row| Cursor { through: this.through, last: row.id }.to_string());
-        Ok(Page { last_run: this.run_row(last_run), warnings: warnings_of_rows(&breaks), breaks, next })
+        let of_losses = this.registers.holes.warnings(name, last_run.origin.entry);
+        let warnings = of_losses.chain(warnings_of_rows(&breaks)).collect();
+        Ok(Page { last_run: this.run_row(last_run), warnings, breaks, next })
     }
 
-    /// Those of all registers, in some funds or in all, by ID.
-    pub fn rows(
-        self,
-        funds: Option<&'a BTreeSet<String>>,
-        period: Option<PeriodName>,
-    ) -> Result<impl Iterator<Item = Row>> {
-        self.check_funds(funds)?;
-        Ok(self.rows_of(funds, period.map(|it| self.period(it)).transpose()?))
-    }
-
-    pub(crate) fn rows_of(
-        self,
-        funds: Option<&'a BTreeSet<String>>,
-        period: Option<&'a Closed>,
-    ) -> impl Iterator<Item = Row> {
-        let seen = self.registers.breaks.keys().filter_map(move |&id| self.visible(id, period));
-        let chosen = seen.filter(move |it| funds.is_none_or(|funds| funds.contains(&it.series.fund)));
-        chosen.map(move |it| self.row_of(it, period))
+    /// If the user may see it, and it is of some `funds`, or of any.
+    pub(crate) fn row_among(
+        &self,
+        id: BreakId,
+        funds: Option<&BTreeSet<String>>,
+        period: Option<&Closed>,
+    ) -> Option<Row> {
+        let seen = self.visible(id, period).filter(|it| funds.is_none_or(|funds| funds.contains(&it.series.fund)))?;
+        Some(self.row_of(seen, period))
     }
 
     pub fn row(&self, id: BreakId, period: Option<PeriodName>) -> Result<Row> {
@@ -334,7 +330,7 @@ impl<'a> Reader<'a> {
             let seen = Seen { id, of, series, run: &mark.run, standing: self.as_shown(&mark.standing, &mark.run) };
             Some(History { step, by: mark.origin.by.clone(), time: mark.origin.time, after: self.row_of(seen, None) })
         });
-        Ok(history.collect())
+        Ok(Metered(history).collect())
     }
 
     /// The SHA-256 of a file that was attached to the break, in a period or anywhere: the one with this SHA-256, or else the

@@ -1,7 +1,8 @@
 //! A node's copy of the first entries.
 
 use crate::holes::Hole;
-use crate::{Error, Registers, Result};
+use crate::room::{Need, Room};
+use crate::{Error, Lost, Registers, Result};
 use corvid::B256;
 use ledger::State;
 use ledger::workpapers::{End, Part};
@@ -12,7 +13,7 @@ pub(crate) struct Loaded {
     pub registers: Registers,
     /// The [`End::digest`] of each. That of an entry inside a hole is unknown.
     digests: Vec<Option<B256>>,
-    pub text_bytes: usize,
+    pub room: Room,
 }
 
 pub(crate) fn chained(before: B256, line: &[u8]) -> B256 {
@@ -33,8 +34,11 @@ impl Loaded {
         let End { entries, digest } = view.recorded_workpapers();
         let agrees = |last: u64| self.digests.get(last as usize).is_some_and(|own| own.is_none_or(|it| it == digest));
         let holes = &self.registers.holes.0;
-        let is_given_up = |before: &u64| holes.iter().any(|it| it.before == *before && it.given_up_by.is_some());
-        let mut given_up = self.registers.given_up.range(..=entries).flat_map(|(_, parts)| parts);
+        let is_given_up = |lost: &Lost| match *lost {
+            Lost::Part(before) => holes.iter().any(|it| it.before == before && it.given_up_by.is_some()),
+            Lost::Attachment(_) => true,
+        };
+        let mut given_up = self.registers.given_up.range(..=entries).flat_map(|(_, lost)| lost);
         entries.checked_sub(1).is_none_or(agrees) && given_up.all(is_given_up)
     }
 
@@ -44,17 +48,18 @@ impl Loaded {
         for (number, line) in (before + 1..=last).zip(text.split_inclusive(|&byte| byte == b'\n')) {
             let earlier = self.digests.last().copied().unwrap_or(Some(B256::ZERO));
             if number == self.entries() + 1 {
-                self.registers.apply(number, serde_json::from_slice(line).map_err(damaged)?);
+                let entry = serde_json::from_slice(line).map_err(damaged)?;
+                Need::of(&entry, line, &self.registers).into_iter().for_each(|need| self.room.take(need));
+                self.registers.apply(number, entry);
                 self.digests.push(earlier.map(|earlier| chained(earlier, line)));
-                self.text_bytes += line.len();
             }
         }
         Ok(())
     }
 
     /// Passes over what it lacks of a part that cannot be read.
-    pub fn skip(&mut self, before: u64, Part { end, topics, given_up_by }: Part) {
-        self.registers.holes.0.push(Hole { before, last: end.entries, topics, given_up_by });
+    pub fn skip(&mut self, before: u64, Part { end, topics, given_up_by, salvages }: Part) {
+        self.registers.holes.0.push(Hole { before, last: end.entries, topics, given_up_by, salvages });
         self.digests.resize(end.entries as usize - 1, None);
         self.digests.push(Some(end.digest));
     }

@@ -5,26 +5,31 @@
 //!
 //! A file has one zstd frame for each of its entries. While the last is short, a new entry goes into a copy of it.
 
+mod adoption;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use crate::entry::Entry;
 use crate::loaded::{Loaded, chained, damaged};
 use crate::reach::Disputes;
-use crate::{Act, Closed, Error, Reader, Result, require};
+use crate::room::Need;
+use crate::{Act, Closed, Error, Lost, Reader, Result, require};
+use admission::{Account, Meter};
 use archive::Archive;
 use bytes::Bytes;
 use corvid::B256;
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use ledger::workpapers::{Append, Change, Head, Paper, Part};
-use ledger::{COPIES, ChangeId, Grant, Ledger, LedgerError, Refusal, State, Task, User, View, Work};
+use ledger::{ChangeId, File, Grant, Ledger, State, User, View, Work};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use store::{Priority, Store};
-use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
+use writers::Writers;
 
 /// A file of entries is extended while it stays below this.
 const PART_BYTES: usize = 64 << 10;
@@ -33,20 +38,8 @@ const READS_AT_ONCE: usize = 8;
 /// How often a query node looks for new entries, and tries again to read those that it could not.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
-/// About the most of a backup's files that one commit takes over.
-const ADOPTED_BYTES: usize = 32 << 20;
-const ADOPTED_FILES: usize = 256;
-
 /// How long a writer waits for those before it, and for the record.
 const PATIENCE: Duration = Duration::from_secs(20);
-
-/// Of all entries as text, since a query node keeps what they say in memory. Runs stop sooner, to leave room for sign-off.
-const MAX_TEXT_BYTES: usize = 1 << 30;
-const MAX_TEXT_BYTES_FOR_RUN: usize = 768 << 20;
-const MAX_ALL_ATTACHED_BYTES: u64 = 256 << 30;
-
-/// Attachments may take a tenth of the stores' room. None is ever evicted or deleted, so they must leave the rest to the chain.
-const ATTACHED_SHARE_DIVISOR: u64 = 10;
 
 /// Who asks for an entry.
 pub struct Request {
@@ -63,6 +56,14 @@ impl Request {
     }
 }
 
+/// What one entry has given up.
+pub struct GivenUp {
+    /// The first and the last entry of each file of them.
+    pub entries: Vec<(u64, u64)>,
+    /// By SHA-256.
+    pub attachments: Vec<B256>,
+}
+
 /// Gives a state's closed periods. Only a caller that reads dates can tell the cut-offs of the oldest.
 pub type ClosedPeriods = fn(&State) -> Vec<Closed>;
 
@@ -71,32 +72,32 @@ pub struct Workpapers {
     store: Arc<dyn Store>,
     closed_periods: ClosedPeriods,
     loaded: RwLock<Loaded>,
-    /// This node's writers take turns, so that only one of them asks for the lease.
-    turn: Mutex<()>,
+    writers: Writers,
 }
 
 impl Workpapers {
     pub fn new(ledger: Arc<dyn Ledger>, store: Arc<dyn Store>, closed_periods: ClosedPeriods) -> Self {
-        Self { ledger, store, closed_periods, loaded: RwLock::default(), turn: Mutex::default() }
+        Self { ledger, store, closed_periods, loaded: RwLock::default(), writers: Writers::new() }
     }
 
     /// Reads entries as they are recorded, so that no question waits for that. It never ends.
     pub async fn follow(self: Arc<Self>, archive: Archive) {
-        let (mut has_papers_to_adopt, mut last_error) = (true, None);
+        let (mut has_papers_to_adopt, mut unreadable, mut last_error) = (true, Default::default(), None);
         loop {
-            let round = async {
-                let is_founded = self.ledger.view().chain.is_some();
-                while has_papers_to_adopt && is_founded {
-                    has_papers_to_adopt = self.adopt(&archive).await?;
-                }
-                self.mend(&self.ledger.view()).await
-            };
-            let error = round.await.err().map(|error| error.to_string());
+            let mut adopted = Ok(false);
+            if has_papers_to_adopt && self.ledger.view().chain.is_some() {
+                adopted = self.adopt(&archive, &mut unreadable).await;
+                has_papers_to_adopt = adoption::waiting(&self.ledger.view()).next().is_some();
+            }
+            let goes_on = matches!(adopted, Ok(true));
+            let error = self.mend(&self.ledger.view()).await.and(adopted).err().map(|error| error.to_string());
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                 tracing::warn!(%error, "could not follow the registers of breaks");
             }
             last_error = error;
-            sleep(FOLLOW_INTERVAL).await;
+            if !goes_on {
+                sleep(FOLLOW_INTERVAL).await;
+            }
         }
     }
 
@@ -112,50 +113,13 @@ impl Workpapers {
         Ok(())
     }
 
-    /// Makes files of the store from some papers that a restore has left in the archive. Tells whether there were any.
-    async fn adopt(&self, archive: &Archive) -> Result<bool> {
-        let waiting = |view: &State| {
-            Vec::from_iter(
-                view.workpapers.papers.iter().filter(|it| it.1.is_none()).map(|it| *it.0).take(ADOPTED_FILES),
-            )
-        };
-        if waiting(&self.ledger.view()).is_empty() {
-            return Ok(false);
-        }
-        let _turn = self.turn.lock().await;
-        let (grant, papers) = self.lease().await.map(|(grant, view)| (grant, waiting(&view)))?;
-        let adopt = async {
-            let (mut adopted, mut files, mut bytes) = (Vec::new(), Vec::new(), 0);
-            for paper in papers {
-                let file = archive.get(&paper.object()).await.map_err(damaged)?;
-                let file = file.ok_or_else(|| damaged(format_args!("the archive lacks {}", paper.object())))?;
-                let name = grant.next_name();
-                bytes += file.len();
-                adopted.push((paper, name));
-                files.push((name, file));
-                if bytes >= ADOPTED_BYTES {
-                    break;
-                }
-            }
-            if !files.is_empty() {
-                let files = self.store.put(files, Priority::Bulk).await?;
-                grant.commit(files, Work::Workpapers(Change::Adopt(adopted.clone()))).await?;
-            }
-            Ok::<_, Error>(adopted)
-        };
-        let adopted = adopt.await;
-        grant.release().await;
-        for (paper, _) in adopted? {
-            // One that stays only takes room.
-            archive.delete(&paper.object()).await.ok();
-        }
-        Ok(true)
-    }
-
-    /// Runs `read`, which may block, on the entries that are recorded in `view`.
+    /// Runs `read`, which may block, on the entries that are recorded in `view`. What it builds is charged to the current account.
     pub async fn read<T>(&self, view: &State, user: &User, read: impl FnOnce(Reader) -> Result<T>) -> Result<T> {
         let loaded = self.load(view).await?;
-        self.read_loaded(&loaded, view, user, read)
+        self.read_loaded(&loaded, view, user, |reader| match Account::current() {
+            Some(account) => Meter::new(account).run(|| read(reader))?,
+            None => read(reader),
+        })
     }
 
     fn read_loaded<T>(&self, loaded: &Loaded, view: &State, user: &User, read: impl FnOnce(Reader) -> T) -> T {
@@ -225,28 +189,40 @@ impl Workpapers {
         let entry = match self.made(&self.ledger.view(), request).await? {
             Some(entry) => entry,
             None => {
-                let deadline = Instant::now() + PATIENCE;
                 let late = |_| Error::Unavailable("other entries, or the archive, have held this one up".into());
-                let _turn = timeout_at(deadline, self.turn.lock()).await.map_err(late)?;
-                let (grant, view) = timeout_at(deadline, self.lease()).await.map_err(late)??;
+                let lease = self.writers.lease(&self.ledger, &request.author.name);
+                let (_turn, grant, view) = timeout(PATIENCE, lease).await.map_err(late)??;
                 let entry = self.write(&grant, view, request, attachments, decide).await;
                 grant.release().await;
                 entry?
             }
         };
-        self.read(&self.ledger.view(), &request.author, |reader| reply(reader.through(entry)?)).await
+        // The entry is made, so a lack of memory must not be reported as a refusal.
+        let view = self.ledger.view();
+        let loaded = self.load(&view).await?;
+        self.read_loaded(&loaded, &view, &request.author, |reader| reply(reader.through(entry)?))
     }
 
-    /// Accepts the loss of the files of entries that nobody has. Gives the first and the last entry of each.
-    pub async fn give_up(&self, request: &Request) -> Result<Vec<(u64, u64)>> {
+    /// Accepts the loss of the files that nobody has.
+    pub async fn give_up(&self, request: &Request, archive: &Archive) -> Result<GivenUp> {
+        let objects = self.lost_objects(archive).await?;
         let decide = |_: Reader, view: &State| {
-            let lost = view.lost_workpapers();
-            require!(!lost.is_empty(), Conflict, "no file of entries is known to be lost: `check` looks for that");
+            let waiting = objects.into_iter().filter(|&paper| view.workpapers.is_object(paper));
+            let lost = Vec::from_iter(view.lost_papers().chain(waiting).map(|paper| match paper {
+                Paper::Entries(before) => Lost::Part(before),
+                Paper::Attachment(sha256) => Lost::Attachment(sha256),
+            }));
+            require!(
+                !lost.is_empty(),
+                Conflict,
+                "no file of the registers is known to be lost: `check` looks for that"
+            );
             Ok(Act::GiveUp(lost))
         };
-        let reply = |reader: Reader| {
-            let holes = reader.registers.holes.0.iter().filter(|hole| hole.given_up_by == Some(reader.through));
-            Ok(holes.map(|hole| (hole.before + 1, hole.last)).collect())
+        let reply = |Reader { registers, through, .. }: Reader| {
+            let holes = registers.holes.0.iter().filter(|hole| hole.given_up_by == Some(through));
+            let attachments = Lost::split(registers.given_up.get(&through).map_or(&[], Vec::as_slice)).1;
+            Ok(GivenUp { entries: holes.map(|hole| (hole.before + 1, hole.last)).collect(), attachments })
         };
         self.add(request, BTreeMap::new(), decide, reply).await
     }
@@ -257,38 +233,20 @@ impl Workpapers {
         Ok(entry.filter(|&entry| entry <= view.recorded_workpapers().entries))
     }
 
-    /// The lease, and a view in which the record has every entry.
-    async fn lease(&self) -> Result<(Grant, View)> {
-        // A restore can read an entry only with all those before it.
-        self.view_where(|view| view.unarchived_workpapers() == 0).await;
-        loop {
-            self.view_where(|view| view.leases.is_free(&Task::Workpapers)).await;
-            match Grant::acquire(&self.ledger, Some(Task::Workpapers)).await {
-                Ok(grant) => return Ok((grant, self.view_where(|view| !view.awaits_workpaper()).await)),
-                Err(LedgerError::Refused(Refusal::Taken)) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-    }
-
-    async fn view_where(&self, is_wanted: impl Fn(&State) -> bool) -> View {
-        let mut view = self.ledger.view();
-        while !is_wanted(&view) {
-            let seen = view.revision;
-            drop(view);
-            view = self.ledger.view_after(seen).await;
-        }
-        view
-    }
-
     async fn write(
         &self,
         grant: &Grant,
         view: View,
         request: &Request,
-        attachments: BTreeMap<B256, Bytes>,
+        mut attachments: BTreeMap<B256, Bytes>,
         decide: impl FnOnce(Reader, &State) -> Result<Act>,
     ) -> Result<u64> {
+        // To replace such a file would make earlier explanations depend on a later pack.
+        for sha256 in Vec::from_iter(attachments.keys().copied()) {
+            if self.is_kept(&view, Paper::Attachment(sha256)).await {
+                attachments.remove(&sha256);
+            }
+        }
         let (after, loaded) = (view.recorded_workpapers(), self.load(&view).await?);
         if loaded.entries() != after.entries {
             // The lease has lapsed, or the ledger was taken back. Either way this entry would rest on others than `after`.
@@ -302,14 +260,13 @@ impl Workpapers {
         }
         let (mut append, frame) = self.read_loaded(&loaded, &view, &request.author, |reader| {
             let act = decide(reader, &view)?;
-            let (topics, mut last_break, mut gives_up) = (act.topics(), view.workpapers.last_break, Vec::new());
+            let (topics, mut last_break, mut lost) = (act.topics(), view.workpapers.last_break, Default::default());
             match &act {
                 Act::Run { outcomes, .. } => last_break = last_break.max(outcomes.last().map_or(0, |(id, _)| id.0)),
-                Act::GiveUp(parts) => gives_up.clone_from(parts),
+                Act::GiveUp(files) => lost = Lost::split(files),
                 Act::Explain(..) | Act::Approve(_) => {}
             }
-            check_attached(&loaded, &view, attachments.values().map(|it| it.len() as u64).sum())?;
-            let line = line(&loaded, &view, request, act)?;
+            let (line, (gives_up, gives_up_attachments)) = (line(&loaded, &view, request, act)?, lost);
             let append = Append {
                 after,
                 digest: chained(after.digest, &line),
@@ -319,6 +276,7 @@ impl Workpapers {
                 part: grant.next_name(),
                 extends_last: false,
                 gives_up,
+                gives_up_attachments,
                 author: request.author.clone(),
             };
             Ok::<_, Error>((append, zstd::encode_all(&line[..], 1).expect("it is in memory")))
@@ -335,45 +293,32 @@ impl Workpapers {
         Ok(after.entries + 1)
     }
 
+    /// Whether it is as safe as a new file would be, and can be read.
+    async fn is_kept(&self, view: &State, paper: Paper) -> bool {
+        let is_safe = |it: &&File| it.archive_copy().is_some() && it.copies.len() >= view.nodes.copies_required();
+        let Some(file) = file_of(view, paper).filter(is_safe) else { return false };
+        self.store.read_all(file).await.is_ok()
+    }
+
     /// `None` too if it cannot be read, since that must not stop other registers.
     async fn last_part_with_room(&self, view: &State, bytes: usize) -> Option<Bytes> {
-        let paper = Paper::Entries(view.workpapers.parts.get_max()?.0);
-        let file = view.files.get((*view.workpapers.papers.get(&paper)?)?)?;
+        let file = file_of(view, Paper::Entries(view.workpapers.parts.get_max()?.0))?;
         self.store.read_all(Some(file).filter(|it| it.bytes as usize + bytes < PART_BYTES)?).await.ok()
     }
 }
 
-/// The bytes that the stores can hold with all their copies, in equal parts on those that are large enough.
-fn room_for_originals(view: &State) -> Option<u64> {
-    let stores = view.nodes.iter().filter(|node| node.takes_writes());
-    let mut rooms = Vec::from_iter(stores.filter_map(|store| store.lasting_bytes()));
-    rooms.sort_unstable_by(|a, b| b.cmp(a));
-    let copies = COPIES.min(rooms.len()) as u64;
-    (1..).zip(rooms).filter(|&(count, _)| count >= copies).map(|(count, room)| count * room / copies).max()
-}
-
-/// Refuses so many further `bytes` of attachments if they are past the share.
-fn check_attached(loaded: &Loaded, view: &State, bytes: u64) -> Result<()> {
-    let share = room_for_originals(view).map_or(u64::MAX, |room| room / ATTACHED_SHARE_DIVISOR);
-    let (most, why) = match share < MAX_ALL_ATTACHED_BYTES {
-        true => (share, ", a tenth of its stores' room: leave the files out, or have an admin give the stores more"),
-        false => (MAX_ALL_ATTACHED_BYTES, ""),
-    };
-    let fits = bytes == 0 || loaded.registers.attached_bytes + bytes <= most;
-    require!(fits, Limit, "nothing was saved: this cluster may hold {} MiB of attachments{why}", most >> 20);
-    Ok(())
+fn file_of(view: &State, paper: Paper) -> Option<&File> {
+    view.files.get((*view.workpapers.papers.get(&paper)?)?)
 }
 
 /// The entry as text, if there is room for it.
 fn line(loaded: &Loaded, view: &State, request: &Request, act: Act) -> Result<Vec<u8>> {
-    let most = if matches!(act, Act::Run { .. }) { MAX_TEXT_BYTES_FOR_RUN } else { MAX_TEXT_BYTES };
     let time = Timestamp::from_second(Timestamp::now().as_second()).expect("it is the present");
     let (by, holder) = (request.author.name.clone(), act.holder(&request.author, &view.access));
     let entry = Entry { change: request.change(), request: request.digest, by, holder, time, act };
     let mut line = serde_json::to_vec(&entry).expect("an entry is plain data");
     line.push(b'\n');
-    let full = "nothing was saved: a cluster may hold";
-    require!(loaded.text_bytes + line.len() <= most, Limit, "{full} {} MiB of such entries", most >> 20);
+    Need::of(&entry, &line, &loaded.registers).map_or(Ok(()), |need| loaded.room.check(&need, view))?;
     // An entry that cannot be read back would shut every register for good.
     serde_json::from_slice::<Entry>(&line).map_err(|why| Error::Invalid(format!("this cannot be saved: {why}")))?;
     Ok(line)

@@ -32,7 +32,7 @@ impl Reader<'_> {
     /// The register from which packages take the fund's breaks, in place of those of this run.
     pub(crate) fn superseded_by(&self, Seen { series, run, .. }: &Seen) -> Option<PeriodName> {
         let basis = Some(&run.terms.basis).filter(|basis| self.is_closed(basis))?;
-        let last = self.registers.last_run(&series.fund, basis, self.through)?.terms.register;
+        let last = self.registers.runs.last(&series.fund, basis, self.through)?.terms.register;
         (key(last) != key(series.register)).then_some(last)
     }
 
@@ -57,6 +57,7 @@ impl Reader<'_> {
                 ));
             }
         }
+        lines.extend(self.registers.holes.warnings(seen.series.register, seen.run.origin.entry));
         lines.extend(self.disputes.touch(seen.run).then(|| format!("The run of {id} {DISPUTED}.")));
         Ok(lines)
     }
@@ -80,7 +81,7 @@ impl Reader<'_> {
             return self.periods.iter().filter(|it| it.basis.block == terms.basis.block).map(missed).collect();
         }
         let before =
-            terms.funds.iter().filter_map(|fund| self.registers.last_run(fund, &terms.basis, origin.entry - 1));
+            terms.funds.iter().filter_map(|fund| self.registers.runs.last(fund, &terms.basis, origin.entry - 1));
         let others = before.map(|run| run.terms.register).filter(|&other| key(other) != key(terms.register));
         let replaced = |other| {
             format!(

@@ -1,12 +1,13 @@
 //! What the entries add up to.
 
 use crate::entry::{Entry, Outcome, Target};
-use crate::holes::Holes;
+use crate::holes::{Bearing, Holes};
 use crate::reach::Disputes;
+use crate::run_index::RunIndex;
 use crate::standing::{Break, Explained, Mark, Origin, Run, Series, Standing, Step};
-use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Fate, Result, Terms, require};
+use crate::{Act, Basis, BreakId, Compared, Error, Explanation, Fate, Lost, Result, Terms, require};
 use corvid::B256;
-use ledger::{Access, PeriodName, User, workpapers::WentBack};
+use ledger::{Access, Holder, PeriodName, User, workpapers::WentBack};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -26,23 +27,31 @@ pub(crate) struct Register {
     /// In order.
     pub breaks: Vec<BreakId>,
     /// Places in [`Registers::series`], by fund.
-    pub series: BTreeMap<(Compared, String), usize>,
+    pub series: BTreeMap<Compared, BTreeMap<String, usize>>,
+}
+
+impl Register {
+    /// Those that a run under `terms` is a part of, by fund.
+    pub fn series_of<'a>(&'a self, terms: &'a Terms) -> impl Iterator<Item = (&'a str, usize)> {
+        let own = self.series.get(&terms.basis.compared).into_iter();
+        own.flat_map(|own| terms.funds.iter().filter_map(|fund| Some((fund, *own.get(fund)?))))
+    }
 }
 
 #[derive(Default)]
 pub struct Registers {
     pub(crate) breaks: BTreeMap<BreakId, Break>,
     pub(crate) series: Vec<Series>,
-    /// Each fund's places in `series`, in all registers.
-    by_fund: HashMap<String, Vec<usize>>,
+    pub(crate) runs: RunIndex,
     /// By [`key`].
     pub(crate) by_name: BTreeMap<String, Register>,
     /// The request and the entry of each change.
     changes: HashMap<B256, (B256, u64)>,
-    /// The parts that each such entry gave up.
-    pub(crate) given_up: BTreeMap<u64, Vec<u64>>,
+    /// What each such entry gave up.
+    pub(crate) given_up: BTreeMap<u64, Vec<Lost>>,
     pub(crate) holes: Holes,
-    pub(crate) attached_bytes: u64,
+    /// The last of each name, which its later entries share.
+    holders: HashMap<String, Arc<Holder>>,
 }
 
 /// Names that differ only in case are one name.
@@ -53,20 +62,29 @@ pub(crate) fn key(register: PeriodName) -> String {
 impl Registers {
     /// Adds the entry `number`. It judges nothing, so a later change of the rules leaves the past as it was.
     pub(crate) fn apply(&mut self, number: u64, Entry { change, request, by, holder, time, act }: Entry) {
-        if self.holes.swallow(number, &act) {
-            return;
-        }
+        let act = match self.holes.bearing_on(number, &act) {
+            Bearing::Nothing => Some(act),
+            Bearing::Hides => None,
+            Bearing::Salvages(missing) => self.salvage(number, act, missing),
+        };
+        let Some(act) = act else { return };
         self.changes.insert(change, (request, number));
+        let holder = holder.map(|holder| self.known_holder(&by, &holder).cloned().unwrap_or_else(|| holder.into()));
+        self.holders.extend(holder.clone().map(|holder| (by.clone(), holder)));
         let origin = Arc::new(Origin { entry: number, by, holder, time });
         match act {
             Act::Run { terms, outcomes } => self.apply_run(origin, *terms, outcomes),
             Act::Explain(target, explanation) => self.apply_sign_off(origin, target, Some(explanation)),
             Act::Approve(target) => self.apply_sign_off(origin, target, None),
-            Act::GiveUp(parts) => drop(self.given_up.insert(number, parts)),
+            Act::GiveUp(lost) => drop(self.given_up.insert(number, lost)),
         }
     }
 
-    fn apply_run(&mut self, origin: Arc<Origin>, terms: Terms, outcomes: Vec<(BreakId, Outcome)>) {
+    pub(crate) fn known_holder(&self, name: &str, holder: &Holder) -> Option<&Arc<Holder>> {
+        self.holders.get(name).filter(|known| ***known == *holder)
+    }
+
+    fn apply_run(&mut self, origin: Arc<Origin>, mut terms: Terms, outcomes: Vec<(BreakId, Outcome)>) {
         let mut saved = Saved::default();
         for (id, outcome) in outcomes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
             match outcome {
@@ -77,32 +95,36 @@ impl Registers {
                 Outcome::Kept(..) | Outcome::Moved(..) | Outcome::Passed => {}
             }
         }
-        let (register, compared) = (self.by_name.entry(key(terms.register)).or_default(), terms.basis.compared);
-        // Not as the register's first run has it, which may be of funds that this one's users may not see.
-        let name = terms.register;
-        let run = Arc::new(Run { origin, terms, saved });
-        register.runs.push(run.clone());
-        let mut places = HashMap::new();
-        for fund in &run.terms.funds {
-            let nth = *register.series.entry((compared, fund.clone())).or_insert(self.series.len());
-            if nth == self.series.len() {
-                self.by_fund.entry(fund.clone()).or_default().push(nth);
-                self.series.push(Series { register: name, compared, fund: fund.clone(), runs: vec![], breaks: vec![] });
-            }
-            self.series[nth].runs.push(run.clone());
-            places.insert(fund.as_str(), nth);
+        terms.funds = self.runs.shared(terms.funds);
+        if terms.by_wallet == terms.funds {
+            terms.by_wallet = terms.funds.clone();
         }
+        let (register, compared) = (self.by_name.entry(key(terms.register)).or_default(), terms.basis.compared);
+        let run = Arc::new(Run { origin, terms, saved });
+        self.runs.add(run.clone());
+        register.runs.push(run.clone());
+        register.series_of(&run.terms).for_each(|(_, nth)| self.series[nth].runs.push(run.clone()));
         for (id, outcome) in outcomes {
             let marked = self.breaks.entry(id).or_insert_with(|| {
                 let Outcome::Opened(finding) = &outcome else { unreachable!("a break begins by being found") };
-                let series = places[&*finding.fund];
-                register.breaks.push(id);
-                self.series[series].breaks.push(id);
-                Break { series, marks: Vec::with_capacity(1), version: 0 }
+                let places = register.series.entry(compared).or_default();
+                let series = *places.entry(finding.fund.to_string()).or_insert_with_key(|fund| {
+                    let is_own = |it: &&Arc<Run>| it.terms.basis.compared == compared && it.terms.funds.contains(fund);
+                    let runs = Vec::from_iter(register.runs.iter().filter(is_own).cloned());
+                    // Not as the register's first run has it, which may be of funds that this one's users may not see.
+                    let register = runs[0].terms.register;
+                    self.series.push(Series { register, compared, fund: fund.clone(), runs, breaks: Vec::new() });
+                    self.series.len() - 1
+                });
+                // One that a lost run had opened comes after later ones.
+                for ids in [&mut register.breaks, &mut self.series[series].breaks] {
+                    ids.insert(ids.partition_point(|&other| other < id), id);
+                }
+                Break { series, marks: Vec::new(), version: 0 }
             });
             let mark = mark(marked, &self.series[marked.series], &run, outcome);
             marked.version = marked.version.max(mark.standing.version);
-            marked.marks.push(mark);
+            marked.add(mark);
         }
     }
 
@@ -113,7 +135,6 @@ impl Registers {
         let run = series.run(target.run).clone();
         let mut standing = marked.found_in(&run, entry).expect("a break is signed off where it stands").clone();
         let step = if let Some(explanation) = explanation {
-            self.attached_bytes += explanation.files.iter().map(|file| file.bytes).sum::<u64>();
             let explained = Explained { origin: origin.clone(), run: run.clone(), explanation };
             (standing.explained, standing.approved) = (Some(explained.into()), None);
             Step::Explained
@@ -125,13 +146,7 @@ impl Registers {
         standing.version = marked.version;
         let is_current = marked.last(series, entry).is_some_and(|(_, last)| last.origin.entry == target.run);
         let is_passed = marked.is_passed(entry);
-        marked.marks.push(Mark { origin, step, run, standing, is_current, is_passed });
-    }
-
-    /// A fund's last run of a basis, in any register.
-    pub(crate) fn last_run(&self, fund: &str, basis: &Basis, through: u64) -> Option<&Arc<Run>> {
-        let series = self.by_fund.get(fund)?.iter().map(|&nth| &self.series[nth]);
-        series.filter_map(|it| it.runs_of(basis, through).next()).max_by_key(|run| run.origin.entry)
+        marked.add(Mark { origin, step, run, standing, is_current, is_passed });
     }
 
     /// The entry that an earlier attempt at this change has made.
@@ -251,7 +266,7 @@ impl<'a> Reader<'a> {
             Some(period) => {
                 let basis = &period.basis_of(series.compared);
                 let (mut standing, run) = of.of_basis(series, basis, self.through)?;
-                if !Arc::ptr_eq(run, self.registers.last_run(&series.fund, basis, self.through)?) {
+                if !Arc::ptr_eq(run, self.registers.runs.last(&series.fund, basis, self.through)?) {
                     let finder = standing.gone.take().map_or_else(|| run.clone(), |(_, finder)| finder);
                     standing.gone = Some((Fate::Superseded, finder));
                 }

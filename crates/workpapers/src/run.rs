@@ -168,13 +168,13 @@ impl Reader<'_> {
         require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
         let may_save = terms.funds.iter().all(|fund| self.user.may_see(fund));
         require!(may_save, Forbidden, "the run is of a fund that you may not see");
-        assert!(findings.iter().all(|it| terms.funds.contains(&*it.fund)), "a break is of a fund that was compared");
+        assert!(findings.iter().all(|it| terms.funds.contains(&it.fund)), "a break is of a fund that was compared");
         self.registers.holes.check_register(terms.register)?;
 
         let mut groups = BTreeMap::<Subject, Group>::new();
         let register = self.registers.by_name.get(&key(terms.register));
-        let all = terms.funds.iter().filter_map(|fund| register?.series.get(&(basis.compared, fund.clone())));
-        for series in all.map(|&nth| &self.registers.series[nth]) {
+        for (_, nth) in register.into_iter().flat_map(|it| it.series_of(&terms)) {
+            let series = &self.registers.series[nth];
             let followed = followed(series, basis).expect("a series begins with a run");
             for &id in &series.breaks {
                 let known = Known::new(id, &self.registers.breaks[&id], series, basis, followed);

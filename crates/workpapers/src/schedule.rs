@@ -3,6 +3,7 @@
 use crate::reach::DISPUTED;
 use crate::standing::Run;
 use crate::{Compared, Reader, Result, Row, RunRow, require};
+use admission::Metered;
 use corvid::B256;
 use jiff::Timestamp;
 use ledger::PeriodName;
@@ -53,12 +54,13 @@ impl Reader<'_> {
         let names = Vec::from_iter(funds.iter().map(String::as_str));
         schedule.given_up = self.registers.holes.check_block(period.basis.block, &names)?;
         let all = self.registers.by_name.values().flat_map(|register| self.runs(register));
-        let mut runs =
-            Vec::from_iter(all.filter(|run| period.has(&run.terms.basis) && !run.terms.funds.is_disjoint(funds)));
+        let mut runs = Vec::from_iter(
+            all.filter(|run| period.has(&run.terms.basis) && run.terms.funds.among(funds).next().is_some()),
+        );
         runs.sort_by_key(|run| run.origin.entry);
-        for run @ Run { origin, terms, .. } in runs {
-            let own = Vec::from_iter(terms.funds.intersection(funds).cloned());
-            let last = |fund: &String| self.registers.last_run(fund, &terms.basis, self.through);
+        for run @ Run { origin, terms, .. } in Metered(runs.into_iter()) {
+            let own = Vec::from_iter(terms.funds.among(funds).cloned());
+            let last = |fund: &String| self.registers.runs.last(fund, &terms.basis, self.through);
             let ended =
                 Vec::from_iter(own.iter().filter(|it| last(it).is_some_and(|it| it.origin.entry == origin.entry)));
             let (is_disputed, register) = (self.disputes.touch(run), terms.register);
@@ -77,13 +79,15 @@ impl Reader<'_> {
                 run: self.run_row_for(run, Some(funds)),
                 by_wallet: own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count(),
                 set_aside: own.iter().map(set_aside_of).sum(),
-                is_material: !ended.is_empty() && terms.is_material_for(|fund| ended.binary_search(&fund).is_ok()),
+                is_material: !ended.is_empty()
+                    && terms.is_material_for(|fund| ended.binary_search_by_key(&fund, |it| it.as_str()).is_ok()),
                 is_disputed,
                 funds: own,
             });
         }
         if !schedule.runs.is_empty() {
-            schedule.breaks.extend(Reader::rows_of(*self, Some(funds), Some(period)));
+            let rows = self.registers.breaks.keys().filter_map(|&id| self.row_among(id, Some(funds), Some(period)));
+            schedule.breaks.extend(Metered(rows));
         }
         if let Some(back) = self.went_back.filter(|it| !it.is_routine) {
             // A new run keeps an explanation and its approval, though a lost entry may have replaced them.

@@ -56,7 +56,9 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn target(Seen { id, series, run, .. }: &Seen) -> Target {
+fn target(Seen { id, series, run, standing, .. }: &Seen) -> Target {
     let (register, fund) = (series.register, series.fund.clone());
-    Target { id: *id, run: run.origin.entry, register, fund, block: run.terms.basis.block }
+    let difference = Some(standing.finding.difference.clone());
+    let explanation = standing.explained.as_ref().map(|it| it.origin.entry);
+    Target { id: *id, run: run.origin.entry, register, fund, block: run.terms.basis.block, difference, explanation }
 }

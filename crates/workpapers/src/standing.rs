@@ -43,7 +43,7 @@ impl State {
 pub(crate) struct Origin {
     pub entry: u64,
     pub by: String,
-    pub holder: Option<Box<Holder>>,
+    pub holder: Option<Arc<Holder>>,
     pub time: Timestamp,
 }
 
@@ -66,6 +66,7 @@ pub(crate) struct Run {
 }
 
 /// One register's runs of one fund's balances, or of its transactions, and their breaks. Both are in order.
+/// A fund has one only once it has had a break there.
 pub(crate) struct Series {
     pub register: PeriodName,
     pub compared: Compared,
@@ -85,8 +86,12 @@ impl Series {
         self.runs_through(through).iter().rev().filter(move |run| run.terms.basis == basis)
     }
 
+    pub fn find_run(&self, entry: u64) -> Option<&Arc<Run>> {
+        self.runs_through(entry).last().filter(|it| it.origin.entry == entry)
+    }
+
     pub fn run(&self, entry: u64) -> &Arc<Run> {
-        self.runs_through(entry).last().filter(|it| it.origin.entry == entry).expect("an entry names an earlier run")
+        self.find_run(entry).expect("an entry names an earlier run")
     }
 }
 
@@ -161,6 +166,14 @@ pub(crate) struct Break {
 }
 
 impl Break {
+    pub fn add(&mut self, mark: Mark) {
+        // There may be millions of these lists, so they do not double.
+        if self.marks.len() == self.marks.capacity() {
+            self.marks.reserve_exact(self.marks.len() / 4 + 1);
+        }
+        self.marks.push(mark);
+    }
+
     pub fn marks_through(&self, entry: u64) -> &[Mark] {
         &self.marks[..self.marks.partition_point(|mark| mark.origin.entry <= entry)]
     }

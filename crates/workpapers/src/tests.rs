@@ -1,3 +1,6 @@
+mod losses;
+mod memory;
+
 use crate::entry::Entry;
 use crate::holes::Hole;
 use crate::reach::Disputes;
@@ -16,6 +19,10 @@ struct Firm {
     last_break: usize,
     disputed_from: Option<u64>,
     resolved: Vec<u64>,
+    /// Each entry that is lost, and the one that gave it up.
+    lost: std::collections::BTreeMap<u64, Option<u64>>,
+    /// As 0.7.0 did.
+    drops_after_holes: bool,
     went_back: Option<ledger::workpapers::WentBack>,
 }
 
@@ -39,6 +46,12 @@ pub(crate) fn user(name: &str) -> User {
 pub(crate) fn balance(fund: &str, token: u8, difference: i64) -> Finding {
     let (token, difference) = (Address::repeat_byte(token), Amount(difference.into()));
     Finding { fund: fund.into(), token, kind: "differs".into(), difference, ..Finding::default() }
+}
+
+/// So many breaks of one token's items.
+pub(crate) fn items(count: u64) -> Vec<Finding> {
+    let id = |nth: u64| Box::new(nth.to_string().parse().unwrap());
+    Vec::from_iter((0..count).map(|nth| Finding { token_id: Some(id(nth)), ..balance("oak", 1, 1) }))
 }
 
 /// A booked transaction with no hash.
@@ -72,7 +85,7 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
     Terms {
         register: name("FY25"),
         basis,
-        funds: names(funds),
+        funds: funds.iter().collect(),
         booked_ms: basis.from_block.map(|first| first..=basis.block),
         until_block: None,
         is_final: true,
@@ -130,13 +143,18 @@ impl Firm {
         Ok(())
     }
 
-    /// Reads all entries again, apart from this one.
+    /// Reads all entries again, apart from this one and those that were lost before.
     fn lose(&mut self, lost: u64, given_up_by: Option<u64>) {
+        self.lost.insert(lost, given_up_by);
         self.registers = Registers::default();
         for (number, line) in (1..).zip(&self.lines) {
             let entry: Entry = serde_json::from_slice(line).unwrap();
-            let hole = Hole { before: lost - 1, last: lost, topics: entry.act.topics(), given_up_by };
-            if number == lost { self.registers.holes.0.push(hole) } else { self.registers.apply(number, entry) }
+            let Some(&given_up_by) = self.lost.get(&number) else {
+                self.registers.apply(number, entry);
+                continue;
+            };
+            let (topics, salvages) = (entry.act.topics(), !self.drops_after_holes);
+            self.registers.holes.0.push(Hole { before: number - 1, last: number, topics, given_up_by, salvages });
         }
     }
 
@@ -256,7 +274,7 @@ fn a_limited_user_learns_nothing_of_other_funds() {
     assert_eq!((in_short(&page.breaks).as_str(), page.last_run.basis.block), ("B-2 2 Open", 1));
     let registers = firm.read("oak's", |it| it.registers()).unwrap();
     assert_eq!((registers[0].runs, registers[0].open), (1, 1));
-    let rows = firm.read("oak's", |it| Vec::from_iter(it.rows(None, Some(name("Q1"))).unwrap()));
+    let rows = firm.read("oak's", |it| it.scan(None, Some(name("Q1")), None).unwrap().0);
     assert_eq!(in_short(&rows), "B-2 2 Open");
     assert!(matches!(firm.explain("oak's", 1), Err(Error::NotFound(_))));
     assert!(matches!(firm.page("yew's", Filter::default(), None, 9), Err(Error::NotFound(_))));
@@ -376,15 +394,17 @@ fn a_lost_entry_stops_only_its_register_and_its_packages_until_it_is_given_up() 
     assert!([1, 2].iter().all(|&id| matches!(firm.explain("ann", id), Err(Error::Unavailable(_)))));
     assert!(matches!(firm.add("ann", |it| it.save(of_oak(3), Vec::new(), &Fate::Cleared)), Err(Error::Unavailable(_))));
     assert!(
-        firm.read("ann", |it| it.rows(None, None).is_err()) && firm.read("elm's", |it| it.rows(None, None).is_ok())
+        firm.read("ann", |it| it.scan(None, None, None).is_err())
+            && firm.read("elm's", |it| it.scan(None, None, None).is_ok())
     );
     firm.sign_off(3);
 
-    firm.add("admin", |_| Ok(Act::GiveUp(vec![1]))).unwrap();
+    firm.add("admin", |_| Ok(Act::GiveUp(vec![Lost::Part(1)]))).unwrap();
     firm.lose(2, Some(firm.lines.len() as u64));
     firm.save(of_oak(2), &[balance("oak", 2, 2)]);
     let after = schedule(&firm, "Q2", "oak").unwrap();
-    assert_eq!((in_short(&after.breaks), after.given_up), ("B-4 2 Open".into(), vec![(2, 2)]));
+    assert_eq!((in_short(&after.breaks), after.given_up), ("B-2 2 Open".into(), vec![(2, 2)]));
+    assert!(firm.package("Q3").ends_with("B-2 2 Approved"));
 }
 
 #[test]
@@ -562,7 +582,9 @@ fn nothing_that_is_done_elsewhere_changes_a_package() {
                 let id = match period {
                     Some(period) => words(firm, period).get(place).map(|it| it.4.0),
                     None => firm
-                        .read("ann", |it| it.rows(None, None).unwrap().filter(|it| it.period.is_none()).nth(place))
+                        .read("ann", |it| {
+                            it.scan(None, None, None).unwrap().0.into_iter().filter(|it| it.period.is_none()).nth(place)
+                        })
                         .map(|it| it.id.0),
                 };
                 let explanation = Explanation { note: step.to_string(), ..Explanation::default() };

@@ -22,7 +22,7 @@ impl Fixture {
     fn append_as(&mut self, edit: impl FnOnce(&mut Append, &mut File)) -> (Result<Outcome, Refusal>, u128) {
         let (holder, after) = (self.acquire(Task::Workpapers), self.state.recorded_workpapers());
         let (digest, part) = (B256::repeat_byte(after.entries as u8 + 1), holder.name());
-        let (topics, attachments, gives_up) = Default::default();
+        let (topics, attachments, gives_up, gives_up_attachments) = Default::default();
         let mut append = Append {
             after,
             digest,
@@ -33,6 +33,7 @@ impl Fixture {
             attachments,
             gives_up,
             author: ann(),
+            gives_up_attachments,
         };
         let work = |append: &Append| Work::Workpapers(Change::Append(append.clone().into()));
         let mut files = self.files_of(&work(&append));
@@ -162,7 +163,21 @@ fn only_a_part_that_nobody_has_is_given_up() {
     old.record();
     assert!(matches!(old.append_as(|it, _| it.gives_up = vec![0]).0, Err(Refusal::Invalid(_))));
     old.state.workpapers.papers.remove(&Paper::Entries(0));
-    assert_eq!(old.state.lost_workpapers(), [0]);
+    assert_eq!(Vec::from_iter(old.state.lost_papers()), [Paper::Entries(0)]);
     old.append_as(|it, _| it.gives_up = vec![0]).0.unwrap();
-    assert_eq!((old.state.lost_workpapers(), old.state.workpapers.parts[&0].given_up_by), (vec![], Some(2)));
+    assert_eq!((old.state.lost_papers().next(), old.state.workpapers.parts[&0].given_up_by), (None, Some(2)));
+}
+
+#[test]
+fn an_extended_file_is_remembered_with_its_pack_though_it_is_no_longer_listed() {
+    let mut ledger = with_ann();
+    ledger.append_as(|_, _| ()).0.unwrap();
+    ledger.record();
+    let first = ledger.state.files.get(ledger.workpaper_files()[0]).unwrap().clone();
+    ledger.append_as(|it, _| it.extends_last = true).0.unwrap();
+    ledger.record();
+    let head = ledger.successor(|_| ()).state.workpapers;
+    let earlier = Vec::from_iter(head.earlier.iter().map(|it| (it.before, it.end.entries, it.file.hash)));
+    assert_eq!(earlier, [(0, 1, first.hash)]);
+    assert!(head.earlier_packs().eq([first.archived.unwrap().pack]) && head.for_backup().earlier.is_empty());
 }

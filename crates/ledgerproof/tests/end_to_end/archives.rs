@@ -4,6 +4,7 @@
 
 mod breaks;
 pub mod keeping;
+mod lost_papers;
 mod reading_back;
 mod restoring;
 pub mod setting_up;

@@ -583,5 +583,7 @@ async fn a_hundred_thousand_breaks_are_saved_and_listed_in_pages() -> Result<()>
     let listed = ann.run(0, "breaks list large --format csv").await?;
     let ids = listed.lines().skip(1).map(|line| line.split(',').next().unwrap_or_default().to_owned());
     assert!(ids.eq((1..=100_000).map(|nth| format!("B-{nth}"))));
+    let counts = "select count(*), count(distinct id), count(note) from breaks";
+    assert_eq!(cli(&world.cluster.manifest, &["sql", counts]).await?["rows"], json!([[100_000, 100_000, 1]]));
     Ok(())
 }

@@ -1,24 +1,42 @@
 //! The table `breaks`: every register's, as they stand now. Under a closed period, they are those of its package.
+//!
+//! A scan reads a step at a time, in the order of the IDs, and only when the plan asks for more.
 
-use super::registries::{FUND, bytes, integers, lazy, texts};
+use super::registries::{FUND, batch, bytes, integers, pushdown_by_fund, schema, texts};
 use super::selection;
 use crate::{QueryError, Snapshot};
-use datafusion::arrow::array::{ArrayRef, TimestampMicrosecondArray};
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::{catalog::TableProvider, logical_expr::Expr};
-use futures::{FutureExt, future::BoxFuture};
+use async_trait::async_trait;
+use datafusion::arrow::array::{ArrayRef, TimestampMicrosecondArray, new_null_array};
+use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use datafusion::catalog::{Session, TableProvider, streaming::StreamingTable};
+use datafusion::common::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::{ExecutionPlan, stream::RecordBatchStreamAdapter, streaming::PartitionStream};
+use futures::{future::BoxFuture, stream};
 use jiff::Timestamp;
 use ledger::{PeriodName, User, View};
 use sql::exact::{ADDRESS, HASH, NUMERIC};
-use std::{collections::BTreeSet, sync::Arc};
-use workpapers::{Finding, Row};
+use sql::tables::Kind;
+use std::{collections::BTreeSet, fmt, sync::Arc};
+use workpapers::{Finding, Row, SCAN_STEP_BYTES, ScanCursor};
 
-/// Gives the breaks that a user may see in a view: of some funds, or of all. It may be called on any runtime.
-pub type BreaksSource = Arc<
-    dyn Fn(View, User, Option<BTreeSet<String>>, Option<PeriodName>) -> BoxFuture<'static, Result<Vec<Row>, QueryError>>
-        + Send
-        + Sync,
->;
+/// A step's rows, in a list that may have doubled, and their columns.
+const RESERVED_BYTES: usize = 3 * SCAN_STEP_BYTES;
+
+/// The breaks that a user may see in a view: of some funds, or of all.
+#[derive(Clone)]
+pub struct BreaksScan {
+    pub view: View,
+    pub user: User,
+    pub funds: Option<Arc<BTreeSet<String>>>,
+    pub period: Option<PeriodName>,
+}
+
+type Step = BoxFuture<'static, Result<(Vec<Row>, Option<ScanCursor>), QueryError>>;
+
+/// Gives a scan's first or next rows, and where it goes on. It may be called on any runtime.
+pub type BreaksSource = Arc<dyn Fn(BreaksScan, Option<ScanCursor>) -> Step + Send + Sync>;
 
 type Column = (&'static str, DataType, fn(&[Row]) -> ArrayRef);
 
@@ -70,13 +88,80 @@ fn columns() -> [Column; 23] {
 }
 
 pub(crate) fn table(snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
-    let (source, view, user) = (snapshot.breaks.clone()?, snapshot.view.clone(), user.clone());
-    let period = snapshot.ask.period;
-    let make = move |filters: &[Expr]| {
+    let scan = BreaksScan { view: snapshot.view.clone(), user: user.clone(), funds: None, period: snapshot.ask.period };
+    let schema = schema(&columns().map(|(name, data_type, _)| (name, data_type)));
+    Some(Kind::Registry.table(Breaks { source: snapshot.breaks.clone()?, scan, schema, projection: None }))
+}
+
+#[derive(Clone)]
+struct Breaks {
+    source: BreaksSource,
+    scan: BreaksScan,
+    schema: SchemaRef,
+    /// The other columns are left empty.
+    projection: Option<Arc<[usize]>>,
+}
+
+impl fmt::Debug for Breaks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the breaks")
+    }
+}
+
+impl Breaks {
+    fn columns_of(&self, rows: &[Row]) -> Vec<ArrayRef> {
+        let column = |(nth, (_, data_type, make)): (usize, Column)| {
+            let is_read = self.projection.as_ref().is_none_or(|read| read.contains(&nth));
+            if is_read { make(rows) } else { new_null_array(&data_type, rows.len()) }
+        };
+        columns().into_iter().enumerate().map(column).collect()
+    }
+}
+
+#[async_trait]
+impl TableProvider for Breaks {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(pushdown_by_fund(filters))
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let mut narrowed = Self { projection: projection.map(Arc::from), ..self.clone() };
         let funds = filters.iter().find_map(|filter| selection::texts(filter, FUND));
-        let funds = funds.map(|funds| funds.into_iter().map(String::from).collect());
-        let rows = source(view.clone(), user.clone(), funds, period);
-        rows.map(|rows| rows.map(|rows| columns().map(|(.., column)| column(&rows)).into())).boxed()
-    };
-    Some(lazy(&columns().map(|(name, data_type, _)| (name, data_type)), Box::new(make)))
+        narrowed.scan.funds = funds.map(|funds| Arc::new(funds.into_iter().map(String::from).collect()));
+        StreamingTable::try_new(self.schema.clone(), vec![Arc::new(narrowed)])?
+            .scan(session, projection, &[], limit)
+            .await
+    }
+}
+
+impl PartitionStream for Breaks {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, task: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let memory = MemoryConsumer::new("breaks").register(task.memory_pool());
+        let steps = stream::try_unfold(Some((self.clone(), memory, None)), async |state| {
+            let Some((this, memory, cursor)) = state else { return Ok(None) };
+            memory.try_resize(RESERVED_BYTES)?;
+            let (rows, next) = (this.source)(this.scan.clone(), cursor).await?;
+            let rows = batch(this.schema.clone(), this.columns_of(&rows))?;
+            Ok(Some((rows, next.map(|next| (this, memory, Some(next))))))
+        });
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), steps))
+    }
 }

@@ -52,6 +52,32 @@ async fn an_unread_export_is_charged_for_its_parts_too() {
 }
 
 #[tokio::test]
+async fn a_scan_of_the_breaks_reserves_its_memory_before_it_reads_and_ends_with_its_statement() {
+    let reads = Arc::new(());
+    let under_way = Arc::downgrade(&reads);
+    let source: query::BreaksSource = Arc::new(move |_, _| {
+        let read = under_way.upgrade();
+        Box::pin(async move { (std::future::pending().await, read).0 })
+    });
+    let configure = |config: &mut Config| (config.breaks, config.memory_bytes) = (Some(source.clone()), 64 * MIB);
+    let cluster = Cluster::empty(None, configure).await.filled().await;
+    let (memory, count) =
+        (cluster.engine().memory("analyst"), || cluster.ask("select count(*) from breaks", Ask::default()));
+    let reads_are = async |count: usize| {
+        while Arc::strong_count(&reads) != 1 + count {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        answer = count() => panic!("{answer:?}"),
+        () = reads_are(1) => assert!(memory.used() >= 6 * MIB),
+    }
+    within(Duration::from_secs(120), reads_are(0)).await.expect("it ends");
+    let _others = memory.hold(60 * MIB);
+    assert!(within(Duration::from_secs(120), count()).await.expect("it is refused").is_err());
+}
+
+#[tokio::test]
 async fn a_long_list_is_charged_before_it_is_parsed() {
     let cluster = cluster(64 * MIB).await;
     let sql = format!("select 1 where 1 in ({})", vec!["1"; 20_000].join(","));

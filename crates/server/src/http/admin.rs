@@ -381,7 +381,12 @@ async fn check(
     let copies = store::check(&*node.ledger, &node.peers).await?;
     let segments = ingest::audit(&*node.ledger, &node.peers).await?;
     let query_log = node.query_log.check().await;
-    let archive_flaws = crate::restorable::archive_flaws(&node, &copies.archive).await;
+    let mut archive_flaws = crate::restorable::archive_flaws(&node, &copies.archive).await;
+    archive_flaws.extend(match node.workpapers.lost_objects(&node.archive).await.map(|lost| lost.len()) {
+        Ok(0) => None,
+        Ok(count) => Some(format!("it has lost {count} files of the registers of breaks that a restore left there")),
+        Err(error) => Some(error.to_string()),
+    });
     let clean = copies.is_clean() && segments.is_clean() && query_log.is_clean() && archive_flaws.is_empty();
     Ok(Json(CheckReport { clean, copies, segments, query_log, archive_flaws }))
 }

@@ -26,7 +26,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
-use workpapers::{Attachment, BreakId, EventId, Explanation, Filter, History, InPeriod, Named};
+use workpapers::{Attachment, BreakId, EventId, Explanation, Filter, GivenUp, History, InPeriod, Named};
 use workpapers::{Reader, RegisterRow, Request, Row};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
@@ -344,9 +344,9 @@ async fn approve(
     Ok(Json(node.workpapers.add(&request, BTreeMap::new(), decide, |it| Shown::signed_off(it, named)).await?))
 }
 
-/// Accepts the loss of the files of entries that no store and no archive has. It needs the header `Change-Id`.
+/// Accepts the loss of the files of entries and the attachments that no store and no archive has. It needs the header `Change-Id`.
 #[utoipa::path(post, path = "/v1/registers/losses", responses(
-    (status = OK, body = Object, description = "`given_up`: the `first_entry` and the `last_entry` of each file."),
+    (status = OK, body = Object, description = "`given_up`: the `first_entry` and the `last_entry` of each file of entries. `attachments`: the SHA-256 of each."),
     ApiError,
 ))]
 async fn give_up(
@@ -357,8 +357,9 @@ async fn give_up(
 ) -> Result<Json<serde_json::Value>> {
     let request = addition.request(&caller, &())?;
     drop(caller);
-    addition.entry.note(&node, &request.author.name, "give up the lost entries of the registers".into()).await?;
+    addition.entry.note(&node, &request.author.name, "give up the lost files of the registers".into()).await?;
     let range = |(first, last)| serde_json::json!({"first_entry": first, "last_entry": last});
-    let given_up = Vec::from_iter(node.workpapers.give_up(&request).await?.into_iter().map(range));
-    Ok(Json(serde_json::json!({"given_up": given_up})))
+    let GivenUp { entries, attachments } = node.workpapers.give_up(&request, &node.archive).await?;
+    let given_up = Vec::from_iter(entries.into_iter().map(range));
+    Ok(Json(serde_json::json!({"given_up": given_up, "attachments": attachments})))
 }

@@ -196,6 +196,7 @@ impl From<workpapers::Error> for ApiError {
             Error::Conflict(_) => Self::new(StatusCode::CONFLICT, "conflict", error),
             Error::Limit(_) => Self::limit(error),
             Error::Unavailable(_) | Error::Store(_) => Self::unavailable(error),
+            Error::Halt(halt) => halt.into(),
             Error::Ledger(error) => error.into(),
         }
     }

@@ -7,7 +7,7 @@
 //! - The reader floor has passed every unlisting up to that state. The floor never passes the record, so no restore lists it.
 //! - It cannot hold blocks that the archive lacks. One that has gone back to before a merge has those only in unlisted packs.
 //! - It has then been so for [`crate::Config::pack_retention`]. Time only ever delays a deletion.
-//! - No rehearsal has reserved it.
+//! - No rehearsal has reserved it, and it has none of the registers' [earlier files](ledger::workpapers::Earlier).
 //!
 //! One store does this at a time, to save requests. Two do no harm, so others join in while W waits for a listing.
 
@@ -178,7 +178,9 @@ impl Collector {
     /// The packs that may be deleted, with their paths. `state` must be the one that was followed last.
     fn spent(&mut self, state: &State, retention: Duration, now: Instant) -> Vec<(CopyName, String)> {
         let kept_through = if state.owes_archive() { Some(state.leases.last_epoch) } else { self.lost_through };
-        let void = self.unlisted.iter_mut().filter(|(pack, _)| !state.leases.can_publish(**pack));
+        let earlier = BTreeSet::from_iter(state.workpapers.earlier_packs());
+        let void =
+            self.unlisted.iter_mut().filter(|(pack, _)| !state.leases.can_publish(**pack) && !earlier.contains(pack));
         let spent = void.filter_map(|(&pack, terms)| {
             let (floor, since) = terms.get_or_insert((state.files.last_unlisted, now));
             if state.files.reader_floor < *floor || Some(pack.epoch) <= kept_through {

@@ -452,6 +452,48 @@ async fn a_pack_goes_only_once_no_commit_reader_or_record_can_list_it_and_never_
     assert!(bucket.contains(&uncommitted) && bucket.contains(&strangers));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_with_an_earlier_file_of_entries_is_kept() {
+    use ledger::workpapers::{Append, Change};
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let author =
+        ledger::User { name: "ann".into(), role: ledger::Role::Admin, funds: None, token_hash: Default::default() };
+    cluster.ledger.apply(Command::PutUser(author.clone())).unwrap();
+    let mut packs = Vec::new();
+    for extends_last in [false, true] {
+        cluster.record();
+        let grant = Grant::acquire(cluster.ledger_of("n1"), Some(Task::Workpapers)).await.unwrap();
+        let (after, part, author) = (cluster.view().recorded_workpapers(), grant.next_name(), author.clone());
+        let files = cluster.store("n1").put(vec![(part, noise(9))], Priority::Bulk).await.unwrap();
+        let (digest, topics, last_break, attachments, gives_up, gives_up_attachments) = Default::default();
+        let append = Append {
+            after,
+            digest,
+            topics,
+            last_break,
+            part,
+            extends_last,
+            attachments,
+            gives_up,
+            author,
+            gives_up_attachments,
+        };
+        let work = Work::Workpapers(Change::Append(append.into()));
+        cluster.ledger.apply(Command::Commit { epoch: grant.lease().epoch, files, work }).unwrap();
+        packs.push(cluster.pack_of(part));
+    }
+    let later = cluster.pack_of(cluster.store_segment(None, &noise(BYTES)).await);
+    cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
+    until("a pack that was replaced later is deleted", || {
+        cluster.record();
+        cluster.release_readers();
+        !bucket.contains(&later)
+    })
+    .await;
+    assert!(packs.iter().all(|pack| bucket.contains(pack)));
+}
+
 /// Nothing tells it from a pack that the record listed before its end was cut off, which may be the only copy of some blocks.
 #[tokio::test(flavor = "multi_thread")]
 async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {

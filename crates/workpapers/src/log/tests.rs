@@ -32,7 +32,7 @@ async fn saved_on(rooms: &[u64]) -> (Arc<LocalLedger>, Workpapers) {
     };
     let ledger = LocalLedger::new(node(0));
     ledger.apply(Command::Found(Genesis::default().into())).unwrap();
-    ledger.apply(Command::PutUser(request(0).author)).unwrap();
+    ["ann", "bob"].into_iter().for_each(|name| drop(ledger.apply(Command::PutUser(admin(name))).unwrap()));
     (1..rooms.len()).for_each(|nth| drop(ledger.join(node(nth))));
     for (nth, &bytes) in rooms.iter().enumerate() {
         ledger.apply(Command::SetCapacity { node: node(nth).name, bytes, cache_bytes: None }).unwrap();
@@ -43,7 +43,11 @@ async fn saved_on(rooms: &[u64]) -> (Arc<LocalLedger>, Workpapers) {
 }
 
 fn request(id: u128) -> Request {
-    Request { author: User { role: Role::Admin, ..user("ann") }, id: ChangeId(id), digest: B256::ZERO }
+    Request { author: admin("ann"), id: ChangeId(id), digest: B256::ZERO }
+}
+
+fn admin(name: &str) -> User {
+    User { role: Role::Admin, token_hash: ledger::digest(&name), ..user(name) }
 }
 
 fn save(reader: Reader, _: &State) -> Result<Act> {
@@ -51,11 +55,15 @@ fn save(reader: Reader, _: &State) -> Result<Act> {
 }
 
 async fn explain(papers: &Workpapers, attached: Option<usize>) -> Result<()> {
+    explain_as("ann", papers, attached).await
+}
+
+async fn explain_as(author: &str, papers: &Workpapers, attached: Option<usize>) -> Result<()> {
     let contents = BTreeMap::from_iter(attached.map(|bytes| (ledger::digest(&bytes), Bytes::from(vec![0; bytes]))));
     let file = |(&sha256, it): (&B256, &Bytes)| Attachment { name: "advice".into(), bytes: it.len() as u64, sha256 };
     let explanation = Explanation { note: "late".into(), events: vec![], files: contents.iter().map(file).collect() };
     let decide = |reader: Reader, _: &State| reader.explain(named(1, None, None), explanation);
-    papers.add(&request(rand::random()), contents, decide, |_| Ok(())).await
+    papers.add(&Request { author: admin(author), ..request(rand::random()) }, contents, decide, |_| Ok(())).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,12 +72,16 @@ async fn attachments_and_their_copies_take_a_tenth_of_the_stores() {
         [(&[9000; 3], 900), (&[9000; 6], 1800), (&[9000, 9000, 900_000], 900), (&[9000, 10, 9000, 9000], 900)];
     for (rooms, most) in layouts {
         let (ledger, papers) = saved_on(rooms).await;
-        explain(&papers, Some(most - 1)).await.unwrap();
+        let own = most * 3 / 4;
+        explain(&papers, Some(own - 1)).await.unwrap();
+        explain(&papers, Some(own - 1)).await.expect("the same file is stored once");
         assert!(matches!(explain(&papers, Some(2)).await, Err(Error::Limit(_))), "{rooms:?}");
         explain(&papers, Some(1)).await.unwrap();
+        assert!(matches!(explain_as("bob", &papers, Some(most / 4)).await, Err(Error::Limit(_))), "{rooms:?}");
+        explain_as("bob", &papers, Some(most / 6)).await.unwrap();
 
         ledger.apply(Command::SetCapacity { node: "n0".into(), bytes: 9000, cache_bytes: Some(10) }).unwrap();
-        assert!(matches!(explain(&papers, Some(1)).await, Err(Error::Limit(_))));
+        assert!(matches!(explain(&papers, Some(3)).await, Err(Error::Limit(_))));
         explain(&papers, None).await.expect("a note needs none of that room");
     }
 }
@@ -77,7 +89,7 @@ async fn attachments_and_their_copies_take_a_tenth_of_the_stores() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_makes_no_second_entry_if_the_file_of_its_first_comes_back_just_then() {
     let (ledger, papers) = saved_on(&[9000; 3]).await;
-    let ((grant, view), request) = (papers.lease().await.unwrap(), request(0));
+    let ((_turn, grant, view), request) = (papers.writers.lease(&papers.ledger, "ann").await.unwrap(), request(0));
     let mut loaded = papers.loaded.write().await;
     *loaded = Loaded::default();
     loaded.skip(0, view.workpapers.parts[&0].clone());
@@ -92,4 +104,48 @@ async fn a_repeat_makes_no_second_entry_if_the_file_of_its_first_comes_back_just
     mended.unwrap();
     assert!(matches!(repeated, Err(Error::Unavailable(_))), "{repeated:?}");
     assert_eq!(papers.made(&ledger.view(), &request).await.unwrap(), Some(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_users_backlog_holds_up_another_for_one_entry() {
+    let ((_, papers), order) = (saved_on(&[9000; 3]).await, std::sync::Mutex::new(Vec::new()));
+    let (turn, grant, _) = papers.writers.lease(&papers.ledger, "ann").await.unwrap();
+    let write = async |author| {
+        explain_as(author, &papers, None).await.unwrap();
+        order.lock().unwrap().push(author);
+    };
+    let mut all = pin!(futures::future::join_all(["ann", "ann", "ann", "ann", "bob"].map(write)));
+    assert!(poll!(&mut all).is_pending());
+    grant.release().await;
+    drop(turn);
+    all.await;
+    assert!(order.lock().unwrap()[..2].contains(&"bob"), "{order:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_are_charged_while_they_are_made() {
+    let (ledger, papers) = saved_on(&[9000; 3]).await;
+    let findings = crate::tests::items(5000);
+    let save =
+        |reader: Reader, _: &State| reader.save(terms(Compared::Balances, &["oak"], 9), findings, &Fate::Cleared);
+    papers.add(&request(1), BTreeMap::new(), save, |_| Ok(())).await.unwrap();
+    let list = async |limit| {
+        let page = |reader: Reader| reader.page("fy25".parse().unwrap(), Default::default(), None, limit);
+        admission::Budget::new("memory", 1 << 20)
+            .account("ann")
+            .own(papers.read(&ledger.view(), &user("ann"), page))
+            .await
+    };
+    list(10).await.unwrap();
+    assert!(matches!(list(5000).await, Err(Error::Halt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_attached_again_stays_where_it_is() {
+    let (ledger, papers) = saved_on(&[9000; 3]).await;
+    let file = || ledger.view().workpapers.papers[&Paper::Attachment(ledger::digest(&9usize))];
+    explain(&papers, Some(9)).await.unwrap();
+    let first = file();
+    explain(&papers, Some(9)).await.unwrap();
+    assert_eq!(file(), first);
 }

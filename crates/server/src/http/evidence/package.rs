@@ -188,7 +188,9 @@ async fn scheduled(
     let (schedule, stamp) = (node.workpapers.read(&caller.view, &caller.user, read).await?, bound.stamp());
     let _held =
         memory.try_hold(memory.capped(2 * schedule.breaks.iter().map(workpapers::Row::bytes).sum::<usize>()) / 2)?;
-    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, &funds, stamp)).await
+    let papers = caller.view.workpapers.papers.clone();
+    let has_attachment = move |sha256| papers.contains_key(&Paper::Attachment(sha256));
+    long_work(schedule.breaks.len(), move || Scheduled::new(schedule, &funds, stamp, has_attachment)).await
 }
 
 impl PackageOrder {

@@ -12,7 +12,7 @@ use ledger::warning::counted;
 use query::{Csv, Stamp};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use workpapers::{Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
+use workpapers::{Attachment, Compared, Method, Row, RunRow, Schedule, ScheduledRun, State};
 
 /// A browser could not open a page with all of a large register's.
 const SHOWN_BREAKS: usize = 2000;
@@ -44,6 +44,7 @@ impl Scheduled {
         Schedule { runs, mut breaks, last_runs, given_up, stale }: Schedule,
         funds: &BTreeSet<String>,
         stamp: Stamp,
+        has_attachment: impl Fn(B256) -> bool,
     ) -> Result<Self> {
         let lacking =
             |compared| funds.iter().filter(|&it| !last_runs.contains_key(&(compared, it.clone()))).cloned().collect();
@@ -78,9 +79,21 @@ impl Scheduled {
             "Differences that the last runs set aside as small or excluded",
             "They are not among the breaks",
         );
+        let lost = breaks
+            .iter()
+            .flat_map(|row| row.files.iter().filter(|it| !has_attachment(it.sha256)).map(move |it| (row.id, it)));
+        let of_files = lost.map(|(id, Attachment { sha256, .. })| {
+            format!("A file that explains {id} was lost, and is not in the package. Its SHA-256 is {sha256:x}.")
+        });
         let of_tokens = shared_tokens(&breaks);
-        let warnings =
-            of_losses.chain(of_restore).chain(of_disputes).chain(of_sums).chain(of_policy).chain(of_tokens).collect();
+        let warnings = of_losses
+            .chain(of_files)
+            .chain(of_restore)
+            .chain(of_disputes)
+            .chain(of_sums)
+            .chain(of_policy)
+            .chain(of_tokens)
+            .collect();
         let list = BreakList { left_out, warnings, ..BreakList::default() };
         if runs.is_empty() {
             return Ok(Self { list, ..Self::default() });
@@ -93,6 +106,7 @@ impl Scheduled {
         let attachments = breaks
             .iter()
             .flat_map(|row| file_names(row).into_iter().zip(row.files.iter().map(|it| it.sha256)))
+            .filter(|&(_, sha256)| has_attachment(sha256))
             .collect();
         let count = |state| (state_in_words(state), breaks.iter().filter(|row| row.state == state).count());
         let counts = State::ALL.map(count).into();

@@ -140,17 +140,17 @@ impl Saving {
         let terms = Terms {
             register,
             basis,
-            funds,
+            funds: funds.iter().collect(),
             booked_ms,
             until_block,
             is_final,
             books_sha256,
             policy,
             method,
-            by_wallet: named_wallets.iter().filter(|it| !it.summed).flat_map(|it| it.funds.clone()).collect(),
-            set_aside,
+            by_wallet: named_wallets.iter().filter(|it| !it.summed).flat_map(|it| &it.funds).collect(),
+            set_aside: set_aside.into(),
             is_material_in_aggregate,
-            small_values,
+            small_values: small_values.into(),
             resolved_disputes: 0,
         };
         let words = format!(
