@@ -27,6 +27,9 @@ We look for the newest object of each kind. An archive that is new, put back, co
 - **Calling the archive not whole while any change waits for the record.** That would have covered the unrecorded end of a repair with no new field. But `--check` would then fail at random on a busy cluster, for changes that nobody had been promised.
 - **Starting the record anew when only the query log is short.** W waits during that. A node whose spool cannot note a newer round would stop W again at each `status`.
 
+Our first version also let a look that timed out fail `check` and `backup`. Those have just read everything, so a bucket that is only far away would have failed every check.
+At 1.6 s a request, `backup` fails all the same, since it gives a round of the query log only ten seconds. We left that as it is.
+
 ## What it leaves
 
 A look cannot see that an older object has rotted. `check`, `backup` and `restore` read everything, and the background readings get there within minutes for the record and within a week for the rest.

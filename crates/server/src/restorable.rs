@@ -3,7 +3,7 @@
 //! The ledger's [inventory](ledger::keeping) has the bad news. Good news also needs a look at the archive itself.
 
 use crate::node::Node;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use consensus::Record;
 use futures::future::try_join_all;
 use ledger::keeping::{Kind, Lack};
@@ -57,12 +57,12 @@ impl Keeping {
         let looks = try_join_all(Kind::all().map(|kind| has_newest(node, view, kind)));
         match timeout(LOOK_PATIENCE, looks).await.context("it is slow to answer").flatten() {
             Ok(found) => {
-                let absent = Vec::from_iter(Kind::all().zip(found).filter(|(_, has_it)| !has_it).map(|it| it.0));
-                if let Some(&first) = absent.first() {
+                let lacking = Vec::from_iter(Kind::all().zip(found).filter(|(_, has_it)| *has_it != Some(true)));
+                if let Some(&(first, Some(_))) = lacking.first() {
                     // The next look asks again.
                     timeout(LOOK_PATIENCE, node.ledger.submit(repair_of(first))).await.ok();
                 }
-                for kind in absent {
+                for (kind, _) in lacking {
                     // Nothing is known of the older pieces.
                     let count = block_in_place(|| view.listed(kind).map(|(count, _)| count).sum::<u64>());
                     keeping.lacks.entry(kind).or_default().unarchived = count.max(1);
@@ -93,15 +93,16 @@ impl Keeping {
     }
 }
 
-async fn has_newest(node: &Node, view: &State, kind: Kind) -> Result<bool> {
+/// `None` if its repair is under way.
+async fn has_newest(node: &Node, view: &State, kind: Kind) -> Result<Option<bool>> {
     match kind {
-        Kind::Record => Record::has_end_of(&node.archive, view).await?.ok_or(anyhow!("its record is being mended")),
+        Kind::Record => Ok(Record::has_end_of(&node.archive, view).await?),
         Kind::Blocks | Kind::Registers => {
             let newest = block_in_place(|| view.listed(kind).next_back()?.1.pop());
-            let Some(file) = newest else { return Ok(true) };
-            Ok(store::has_pack_of(&node.archive, view, file).await?)
+            let Some(file) = newest else { return Ok(Some(true)) };
+            Ok(Some(store::has_pack_of(&node.archive, view, file).await?))
         }
-        Kind::QueryLog => node.query_log.has_archived_last_round().await,
+        Kind::QueryLog => node.query_log.has_archived_last_round().await.map(Some),
     }
 }
 
@@ -120,9 +121,10 @@ pub async fn archive_flaws(node: &Node, files: &NodeCheck) -> Vec<String> {
     let unread = files.error.as_ref().map(|error| format!("its files could not all be read: {error}"));
     let (record, deadline) = (record_flaw(node).await, Instant::now() + REPAIR_PATIENCE);
     loop {
-        let keeping = Keeping::witnessed(node, &node.ledger.view()).await;
+        // All has been read, so an archive that is too slow for one more look leaves no doubt.
+        let keeping = Keeping { doubt: None, ..Keeping::witnessed(node, &node.ledger.view()).await };
         let is_settled = keeping.lacks.values().all(|lack| lack.unarchived == 0 || lack.is_lost);
-        if (is_settled && keeping.doubt.is_none()) || Instant::now() >= deadline {
+        if is_settled || Instant::now() >= deadline {
             return record.into_iter().chain(unread).chain(keeping.flaws()).collect();
         }
         sleep(POLL).await;

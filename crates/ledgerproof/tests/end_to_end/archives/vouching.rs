@@ -8,6 +8,7 @@ use crate::breaks::{Desk, address};
 use crate::operations::{cli, text, verdict};
 use anyhow::{Context, Result};
 use harness::cluster::Manifest;
+use harness::minio::Link;
 use harness::process::run;
 use harness::wait::{require, until};
 use ledger::workpapers::Paper;
@@ -290,4 +291,16 @@ async fn a_cluster_that_is_stopped_right_after_a_failed_check_has_mended_its_rec
     until("a check", || async { it.world.client().post("/v1/check", &json!({})).await?.ok() }).await?;
     it.world.cluster.kill()?;
     it.restore("restored", &[text(&backup)]).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs minio"]
+async fn a_check_in_a_bucket_that_is_too_slow_for_status_passes_on_its_own_reading() -> Result<()> {
+    let it = Archived::new(true).await?;
+    it.world.chain.control("down", &json!({})).await?;
+    it.back_up().await?;
+    it.bucket.as_ref().context("a bucket")?.1.set(Link::Delayed(std::time::Duration::from_millis(1600)));
+    assert_eq!(verdict(it.admin(), &["status"]).await?["archive"]["is_whole"], false);
+    assert_eq!(until("a clean check", || cli(it.admin(), &["check"])).await?["archive_flaws"], json!([]));
+    Ok(())
 }
