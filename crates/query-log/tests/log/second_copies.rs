@@ -180,7 +180,7 @@ async fn a_check_fails_once_for_damaged_copies_on_the_stores_and_names_those() -
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_mends_an_object_however_many_came_after_it() -> Result<()> {
     let (cluster, _) = with_three_rounds().await?;
-    let old = cluster.round(cluster.rounds().await).await?;
+    let old = cluster.objects().await?.into_iter().find(|name| name.contains("/pieces/")).expect("a piece");
     for second in 0..2100 {
         cluster.plant(&[crate::rig::entry(4_000_000_000 + second, "later".into())]).await?;
     }
