@@ -36,7 +36,17 @@ Only a file that counts a negative balance has that member, so other certificate
 
 ## Cost
 
-COST
+We asked for the first 1,000 rows of each of 40 funds, one at a time, on three nodes with 3 million events and 500 for each account. The funds have 241 wallets and 250,000 movements, and the largest has 60 and 28,000.
+These are debug builds on four cores of a busy machine, in two runs each. No release build was measured, and no larger fund.
+
+| Milliseconds | 0.7.0 | With the fix |
+|---|---|---|
+| A node's first question about each fund, in all, on each of six nodes | 441 to 524 | 876 to 939 |
+| Of those, the largest fund | 16 to 37 | 37 to 69 |
+| Each fund at another block, in all: the median of nine blocks | 317; 387 | 347; 363 |
+
+So the first question took about 1.7 microseconds more for each movement of the fund's history, and later ones showed no difference. The first grows with history: by that rate, a million wallets of 500 events each need about 14 minutes of one core in a debug build, on each node that is asked.
+CPU time could not be told from that of the background audit.
 
 ## What we got wrong
 
