@@ -56,7 +56,8 @@ def key(row: Json) -> tuple[str, str, str | None, str | None]:
 def check_negative(report: Json, block: int) -> None:
     """A file that counts negative balances marks those rows, and no others unless it judges wallets."""
     ((kind, answer),) = report["answer"].items()
-    rows, stated, by_wallets = judged_rows(report, block), report.get("negative_balances", 0), "judges_wallets" in report
+    rows, stated = judged_rows(report, block), report.get("negative_balances", 0)
+    by_wallets = "judges_wallets" in report
     has_marks = stated > 0 or report.get("comparison_version", 1) >= 3
     for row, (is_negative, is_marked) in zip(answer["rows"], rows, strict=False):
         is_right = is_marked == (is_negative and has_marks) or (is_marked and by_wallets and "wallet" not in row)
