@@ -2,6 +2,7 @@
 
 mod cases;
 mod classes;
+mod exact;
 mod netting;
 mod planted;
 
