@@ -194,9 +194,11 @@ pub struct Terms {
     /// If so, each fund's part of their gross value. 0.7.0 did not keep that.
     #[serde(default, skip_serializing_if = "ByFund::is_empty")]
     pub small_values: ByFund<Money>,
-    /// How many disputes had been resolved when it was saved.
-    #[serde(default)]
-    pub resolved_disputes: usize,
+    /// In how many of a fund's assets and wallets it has set aside rounding that adds up to nothing. `set_aside` lacks those.
+    #[serde(default, skip_serializing_if = "ByFund::is_empty")]
+    pub cancelled_rounding: ByFund<u64>,
+    /// How many disputes had been resolved when it was saved. 0.7.0 did not keep that.
+    pub resolved_disputes: Option<usize>,
 }
 
 /// The choices that decide which differences can show at all.
@@ -222,11 +224,34 @@ impl Method {
 }
 
 impl Terms {
-    /// Whether the small differences of just some funds reach the threshold.
-    pub(crate) fn is_material_for(&self, is_chosen: impl Fn(&str) -> bool) -> bool {
+    /// Whether the small differences of just some funds reach the threshold, if that is known.
+    pub(crate) fn is_material_for(&self, is_chosen: impl Fn(&str) -> bool) -> Option<bool> {
+        if self.is_material_in_aggregate && self.is_of_0_7() {
+            return self.funds.iter().all(is_chosen).then_some(true);
+        }
         let value: Money = self.small_values.iter().filter(|it| is_chosen(it.0)).map(|it| it.1).sum();
         let reaches = self.policy.as_ref().is_some_and(|policy| policy.is_reached_by(&value));
-        self.is_material_in_aggregate && (reaches || self.small_values.is_empty())
+        Some(reaches)
+    }
+
+    /// Whether it may have set rounding aside with no trace, as 0.7.0 did with that of transactions.
+    pub(crate) fn may_hide_rounding(&self) -> bool {
+        let is_rounded = self.policy.as_ref().is_some_and(|policy| policy.places.is_some());
+        is_rounded && self.basis.compared == Compared::Transactions && self.is_of_0_7()
+    }
+
+    fn is_of_0_7(&self) -> bool {
+        self.resolved_disputes.is_none()
+    }
+
+    /// Whether it has compared all the blocks and dates that an earlier run did.
+    pub(crate) fn covers(&self, earlier: &Self) -> bool {
+        let has_dates = |(own, other): (&RangeInclusive<_>, &RangeInclusive<_>)| {
+            own.contains(other.start()) && own.contains(other.end())
+        };
+        self.basis.from_block <= earlier.basis.from_block
+            && earlier.basis.block <= self.basis.block
+            && self.booked_ms.as_ref().zip(earlier.booked_ms.as_ref()).is_none_or(has_dates)
     }
 }
 
@@ -273,6 +298,11 @@ pub struct Finding {
 impl Finding {
     pub fn asset(&self) -> Asset {
         Asset { token: self.token, token_id: self.token_id.as_deref().copied() }
+    }
+
+    /// Whether it is about one movement. A duplicate only names that of the row which it repeats.
+    pub fn has_movement(&self) -> bool {
+        self.block.is_some() && &*self.kind != "duplicate"
     }
 
     /// Whether only the edge of a period, between its row and its movement, makes it a break.

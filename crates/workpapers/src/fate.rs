@@ -82,6 +82,9 @@ impl Terms {
             Fate::OtherReading
         } else if finding.is_of_edge() && edges(self) != edges(finder) {
             Fate::OtherEdges
+        } else if !finding.has_movement() && !self.covers(finder) {
+            // Nothing ties its row to a date, so the row may stand anywhere in the period in which it was found.
+            Fate::OtherEdges
         } else {
             witness.testify(finding)
         }

@@ -49,9 +49,13 @@ impl Registers {
         ENTRY_BYTES + of_act + if is_new_holder { HOLDER_BYTES } else { 0 }
     }
 
-    fn bytes_for_terms(&self, Terms { funds, by_wallet, set_aside, small_values, method, .. }: &Terms) -> usize {
+    fn bytes_for_terms(&self, terms: &Terms) -> usize {
+        let Terms { funds, by_wallet, set_aside, cancelled_rounding, small_values, method, .. } = terms;
         let texts = method.reading.iter().chain(&method.zone).map(|text| block(text.len()) + 4 * PLACE_BYTES);
-        let lists = set_aside.bytes() + small_values.bytes() + MONEY_BYTES * small_values.iter().len();
+        let lists = set_aside.bytes()
+            + cancelled_rounding.bytes()
+            + small_values.bytes()
+            + MONEY_BYTES * small_values.iter().len();
         let of_wallets = if by_wallet == funds { 0 } else { by_wallet.bytes() };
         RUN_BYTES + self.runs.bytes_for(funds) + of_wallets + lists + texts.sum::<usize>()
     }

@@ -33,7 +33,7 @@ pub struct Row {
     /// The register whose later run the package of `period` has instead.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded_by: Option<PeriodName>,
-    /// Whether its run has looked at blocks that were disputed afterwards.
+    /// Whether its run has looked at disputed blocks, and is not known to be later than a resolution.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub disputed: bool,
     pub version: u64,
@@ -76,7 +76,8 @@ pub struct RunRow {
     pub policy: Option<Policy>,
     #[serde(flatten)]
     pub method: Method,
-    pub material_in_aggregate: bool,
+    /// Of the reader's funds, if that is known.
+    pub material_in_aggregate: Option<bool>,
 }
 
 /// A run that has just been saved.

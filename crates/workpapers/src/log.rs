@@ -126,7 +126,8 @@ impl Workpapers {
         let (through, &Head { last_break, went_back, .. }) = (view.recorded_workpapers().entries, &view.workpapers);
         let periods = &(self.closed_periods)(view);
         let resolved = &Vec::from_iter(view.resolved_disputes.values().copied());
-        let disputes = Disputes { from: view.log.conflict.map(|_| view.log.undisputed_end()), resolved };
+        let disputes =
+            Disputes { from: view.log.conflict.map(|_| view.log.undisputed_end()), resolved, restored: view.restored };
         let registers = &loaded.registers;
         block_in_place(|| {
             read(Reader { registers, through, user, access: &view.access, periods, last_break, went_back, disputes })

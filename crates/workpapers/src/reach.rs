@@ -4,6 +4,7 @@ use crate::registers::{Seen, key};
 use crate::standing::Run;
 use crate::{BreakId, Closed, Reader, Result, Row};
 use corvid::{CHECKPOINT_INTERVAL, Height};
+use jiff::Timestamp;
 use ledger::PeriodName;
 use std::collections::BTreeSet;
 
@@ -14,19 +15,23 @@ pub(crate) struct Disputes<'a> {
     pub from: Option<Height>,
     /// The checkpoint of each resolved dispute, oldest first.
     pub resolved: &'a [Height],
+    /// The last restore. Only a restore resolves a dispute.
+    pub restored: Option<Timestamp>,
 }
 
 impl Disputes<'_> {
-    /// Whether the run has looked at a block that was disputed afterwards. A resolution may have replaced that.
-    pub fn touch(&self, Run { terms, .. }: &Run) -> bool {
-        let since = self.resolved.iter().skip(terms.resolved_disputes);
+    /// Whether the run has looked at a disputed block, unless it is known to be later than the resolution. That may have
+    /// replaced the block.
+    pub fn touch(&self, Run { origin, terms, .. }: &Run) -> bool {
+        let by_its_time = if self.restored.is_some_and(|time| time < origin.time) { self.resolved.len() } else { 0 };
+        let since = self.resolved.iter().skip(terms.resolved_disputes.unwrap_or(by_its_time));
         let mut firsts = since.map(|checkpoint| (checkpoint + 1).saturating_sub(CHECKPOINT_INTERVAL)).chain(self.from);
         firsts.any(|first| first <= terms.until_block.unwrap_or(terms.basis.block))
     }
 }
 
-pub(crate) const DISPUTED: &str = "has looked at blocks that were disputed afterwards. Save the books again, with --until below \
-    those blocks or once the dispute is resolved";
+pub(crate) const DISPUTED: &str = "has looked at blocks that were disputed, and is not known to be later than a resolution. Save \
+    the books again, with --until below those blocks or once the dispute is resolved";
 
 impl Reader<'_> {
     /// The register from which packages take the fund's breaks, in place of those of this run.

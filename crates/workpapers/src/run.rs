@@ -110,15 +110,11 @@ fn would_find(terms: &Terms, finding: &Finding, earlier: &Terms, witness: &impl 
     if is_older && !terms.has_lists_of(earlier, &finding.fund, witness) {
         return false;
     }
-    let [(first, last), (earlier_first, earlier_last)] =
-        [terms, earlier].map(|it| (it.basis.from_block.unwrap_or(0), it.basis.block));
-    let Some(booked) = &terms.booked_ms else { return earlier_last <= last };
-    let has_its_dates =
-        earlier.booked_ms.as_ref().is_some_and(|it| booked.contains(it.start()) && booked.contains(it.end()));
-    let sides =
-        [finding.block.map(|it| (first..=last).contains(&it)), finding.booked_ms.map(|it| booked.contains(&it))];
+    let Some(booked) = &terms.booked_ms else { return terms.covers(earlier) };
+    let blocks = terms.basis.from_block.unwrap_or(0)..=terms.basis.block;
+    let sides = [finding.block.map(|it| blocks.contains(&it)), finding.booked_ms.map(|it| booked.contains(&it))];
     let has_its_sides = !finding.is_of_edge() && sides.contains(&Some(true)) && !sides.contains(&Some(false));
-    (first <= earlier_first && earlier_last <= last && has_its_dates) || has_its_sides
+    terms.covers(earlier) || has_its_sides
 }
 
 /// The run that one of `basis` follows: the last of that very basis, or else the nearest before it in the chain, or after.
@@ -163,7 +159,7 @@ impl<'a> Group<'a> {
 impl Reader<'_> {
     /// A run that has found just `findings` in the funds of its `terms`. The reader must have all entries.
     pub fn save(&self, terms: Terms, findings: Vec<Finding>, witness: &impl Witness) -> Result<Act> {
-        let terms = Terms { resolved_disputes: self.disputes.resolved.len(), ..terms };
+        let terms = Terms { resolved_disputes: Some(self.disputes.resolved.len()), ..terms };
         let (count, basis) = (findings.len(), &terms.basis.clone());
         require!(count <= MAX_RUN_BREAKS, Limit, "a run may save {MAX_RUN_BREAKS} breaks: compare fewer funds at once");
         let may_save = terms.funds.iter().all(|fund| self.user.may_see(fund));

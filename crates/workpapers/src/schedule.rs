@@ -20,7 +20,11 @@ pub struct ScheduledRun {
     pub set_aside: u64,
     /// Whether the small differences of those whose last run it is reach the threshold together.
     pub is_material: bool,
-    /// Whether it has looked at blocks that were disputed afterwards. It is then no fund's last.
+    /// Whether it is their last run, and has not kept whether it set aside rounding of theirs.
+    pub may_hide_rounding: bool,
+    /// Whether it has not kept how much their own small differences are worth, though they have some breaks.
+    pub may_be_material: bool,
+    /// Whether it may have looked at blocks that a resolution has replaced. It is then no fund's last.
     pub is_disputed: bool,
 }
 
@@ -28,8 +32,13 @@ pub struct ScheduledRun {
 #[derive(Debug)]
 pub struct LastRun {
     pub books_sha256: B256,
-    /// How many of the fund's differences it has set aside.
+    /// How many of the fund's differences it has set aside, and how many more that are rounding which cancels.
     pub set_aside: u64,
+    pub cancelled_rounding: u64,
+    /// Whether it has saved the small differences as breaks. That depends on all its funds, so no package says it.
+    pub has_small_breaks: bool,
+    /// Whether the rounding of transactions is neither among its breaks nor counted.
+    pub may_hide_rounding: bool,
 }
 
 /// The runs that have compared just one period, and their breaks.
@@ -58,6 +67,12 @@ impl Reader<'_> {
             all.filter(|run| period.has(&run.terms.basis) && run.terms.funds.among(funds).next().is_some()),
         );
         runs.sort_by_key(|run| run.origin.entry);
+        if !runs.is_empty() {
+            let rows = self.registers.breaks.keys().filter_map(|&id| self.row_among(id, Some(funds), Some(period)));
+            schedule.breaks.extend(Metered(rows));
+        }
+        let standing = schedule.breaks.iter().filter(|row| row.state.stands());
+        let with_breaks = BTreeSet::from_iter(standing.map(|row| (row.compared, &*row.finding.fund)));
         for run @ Run { origin, terms, .. } in Metered(runs.into_iter()) {
             let own = Vec::from_iter(terms.funds.among(funds).cloned());
             let last = |fund: &String| self.registers.runs.last(fund, &terms.basis, self.through);
@@ -68,26 +83,32 @@ impl Reader<'_> {
                 require!(!is_disputed, Conflict, "the last run of {fund:?}, in the register {register}, {DISPUTED}");
             }
             let set_aside_of = |fund: &String| terms.set_aside.get(fund).copied().unwrap_or(0);
+            let cancelled_of = |fund: &String| terms.cancelled_rounding.get(fund).copied().unwrap_or(0);
             for &fund in &ended {
-                let last = LastRun { books_sha256: terms.books_sha256, set_aside: set_aside_of(fund) };
+                let last = LastRun {
+                    books_sha256: terms.books_sha256,
+                    set_aside: set_aside_of(fund),
+                    cancelled_rounding: cancelled_of(fund),
+                    has_small_breaks: terms.is_material_in_aggregate,
+                    may_hide_rounding: terms.may_hide_rounding(),
+                };
                 schedule.last_runs.insert((terms.basis.compared, fund.clone()), last);
                 if let Some(back) = self.went_back.filter(|it| origin.entry <= it.entries) {
                     schedule.stale.get_or_insert((back.time, BTreeSet::new())).1.insert(fund.clone());
                 }
             }
+            let is_material = terms.is_material_for(|fund| ended.binary_search_by_key(&fund, |it| it.as_str()).is_ok());
+            let has_breaks = ended.iter().any(|fund| with_breaks.contains(&(terms.basis.compared, fund.as_str())));
             schedule.runs.push(ScheduledRun {
                 run: self.run_row_for(run, Some(funds)),
                 by_wallet: own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count(),
-                set_aside: own.iter().map(set_aside_of).sum(),
-                is_material: !ended.is_empty()
-                    && terms.is_material_for(|fund| ended.binary_search_by_key(&fund, |it| it.as_str()).is_ok()),
+                set_aside: own.iter().map(|fund| set_aside_of(fund) + cancelled_of(fund)).sum(),
+                is_material: is_material == Some(true),
+                may_hide_rounding: !ended.is_empty() && terms.may_hide_rounding(),
+                may_be_material: is_material.is_none() && has_breaks,
                 is_disputed,
                 funds: own,
             });
-        }
-        if !schedule.runs.is_empty() {
-            let rows = self.registers.breaks.keys().filter_map(|&id| self.row_among(id, Some(funds), Some(period)));
-            schedule.breaks.extend(Metered(rows));
         }
         if let Some(back) = self.went_back.filter(|it| !it.is_routine) {
             // A new run keeps an explanation and its approval, though a lost entry may have replaced them.

@@ -1,5 +1,6 @@
 mod losses;
 mod memory;
+mod unknown;
 
 use crate::entry::Entry;
 use crate::holes::Hole;
@@ -19,6 +20,7 @@ struct Firm {
     last_break: usize,
     disputed_from: Option<u64>,
     resolved: Vec<u64>,
+    restored: Option<jiff::Timestamp>,
     /// Each entry that is lost, and the one that gave it up.
     lost: std::collections::BTreeMap<u64, Option<u64>>,
     /// As 0.7.0 did.
@@ -96,7 +98,8 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
         set_aside: Default::default(),
         is_material_in_aggregate: false,
         small_values: Default::default(),
-        resolved_disputes: 0,
+        cancelled_rounding: Default::default(),
+        resolved_disputes: None,
     }
 }
 
@@ -121,7 +124,8 @@ fn in_short(rows: &[Row]) -> String {
 impl Firm {
     fn read<T>(&self, name: &str, read: impl FnOnce(Reader) -> T) -> T {
         let (Self { registers, periods, last_break, .. }, through) = (self, self.lines.len() as u64);
-        let (user, disputes) = (&user(name), Disputes { from: self.disputed_from, resolved: &self.resolved });
+        let (user, disputes) =
+            (&user(name), Disputes { from: self.disputed_from, resolved: &self.resolved, restored: self.restored });
         read(Reader {
             registers,
             through,
@@ -356,11 +360,21 @@ fn a_run_of_transactions_clears_only_what_lies_within_it() {
     let edge = Finding { kind: "wrong_period".into(), booked_ms: Some(5), ..unrecorded(6, 5) };
     firm.save(terms_of(basis(0, 5), &["oak"]), &[unrecorded(1, 1), unrecorded(4, 2), edge, row(1, 3), row(4, 4)]);
     firm.save(terms_of(basis(3, 9), &["oak"]), &[row(8, 3)]);
-    assert_eq!(firm.list(false), "B-1 1 Open, B-2 2 Cleared, B-3 5 Open, B-4 3 Open, B-5 4 Cleared, B-6 3 Open");
+    assert_eq!(firm.list(false), "B-1 1 Open, B-2 2 Cleared, B-3 5 Open, B-4 3 Open, B-5 4 SetAside, B-6 3 Open");
     firm.sign_off(1);
     firm.save(terms_of(basis(0, 10), &["oak"]), &[unrecorded(1, 1)]);
     let all = "B-1 1 Approved, B-2 2 Cleared, B-3 5 SetAside, B-4 3 Cleared, B-5 4 Cleared, B-6 3 Cleared";
     assert_eq!((firm.list(false), firm.list(true)), (all.into(), String::new()));
+}
+
+#[test]
+fn a_row_with_no_movement_is_cleared_only_by_a_run_of_all_the_period_in_which_it_was_found() {
+    let mut firm = Firm::default();
+    firm.save(terms_of(basis(0, 12), &["oak"]), &[Finding { booked_ms: Some(2), ..booked("02-01", 1, 7) }]);
+    for (last, state) in [(3, "B-1 7 SetAside"), (13, "B-1 7 Cleared")] {
+        firm.save(terms_of(basis(0, last), &["oak"]), &[]);
+        assert_eq!(firm.list(false), state);
+    }
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub struct Account<'a> {
     pub inferred: Vec<Inferred>,
     /// The books less the chain, over all that is settled in the period.
     pub rounded_off: BigInt,
+    /// Whether anything was rounded off, even if all that adds up to nothing.
+    pub is_rounded: bool,
     /// The line of the first row that was matched as a day's net amount.
     pub first_net_row: Option<u32>,
     /// All but those that follow from `row_states`.
@@ -72,6 +74,7 @@ impl<'a> Account<'a> {
             findings: Vec::new(),
             inferred: Vec::new(),
             rounded_off: BigInt::ZERO,
+            is_rounded: false,
             first_net_row: None,
             counts: Counts::default(),
         }
@@ -168,7 +171,7 @@ impl<'a> Account<'a> {
             return self.report(Kind::WrongPeriod, rows, legs);
         }
         if is_inside {
-            self.rounded_off += self.sum_booked(rows) - self.sum_moved(legs);
+            self.round_off(self.sum_booked(rows) - self.sum_moved(legs));
             if self.rows[rows[0]].tx_hash.is_none() && legs.iter().any(|&leg| self.legs[leg].event.is_some()) {
                 self.counts.without_hash += rows.len() as u64;
             }
@@ -180,8 +183,15 @@ impl<'a> Account<'a> {
     pub fn excuse(&mut self, legs: &[usize]) {
         let is_second_side = |leg: usize| self.legs[leg].is_internal() && self.other_side(leg) < leg;
         self.counts.need_no_row += legs.iter().filter(|&&leg| !is_second_side(leg)).count() as u64;
-        self.rounded_off -= self.sum_moved(legs);
+        for legs in self.by_transaction(legs).collect::<Vec<_>>() {
+            self.round_off(-self.sum_moved(legs));
+        }
         self.mark(State::Settled, &[], legs);
+    }
+
+    fn round_off(&mut self, difference: BigInt) {
+        self.is_rounded |= difference != BigInt::ZERO;
+        self.rounded_off += difference;
     }
 
     /// It is a break if any of it is in the period.

@@ -26,6 +26,8 @@ pub struct Reconciled {
     pub hidden_negative_balances: u64,
     /// Each fund's part of [`Counts::matched`].
     pub matched_by_fund: BTreeMap<String, u64>,
+    /// In how many of a fund's assets and wallets the rounding adds up to nothing, so that no bridge shows it.
+    pub cancelled_rounding: BTreeMap<String, u64>,
 }
 
 impl Reconciled {

@@ -84,6 +84,9 @@ pub fn compare<E>(
         let result = &mut compared.result;
         result.counts += account.counts();
         result.first_net_row = result.first_net_row.into_iter().chain(account.first_net_row).min();
+        if account.is_rounded && account.rounded_off == 0.into() {
+            *result.cancelled_rounding.entry(fund.into()).or_default() += 1;
+        }
         if valuation.counts(asset) {
             result.worth += valuation.worth(asset, facts.decimals, account.turnover());
         }
@@ -113,6 +116,7 @@ impl Compared {
         self.result.negative_balances += other.result.negative_balances;
         self.result.hidden_negative_balances += other.result.hidden_negative_balances;
         self.result.matched_by_fund.extend(other.result.matched_by_fund);
+        self.result.cancelled_rounding.extend(other.result.cancelled_rounding);
         self.result.rows.append(&mut other.result.rows);
         self.result.bridges.append(&mut other.result.bridges);
         self.dates.append(&mut other.dates);

@@ -204,7 +204,8 @@ async fn reconcile_transactions(
     let (entries, from_block, window_days) = (&question.entries, question.terms.from_block, question.terms.window_days);
     let blocks = (from_block.saturating_sub(1), &bound);
     let shared_wallets = shared_wallets((&caller, &memory), blocks, |fund| entries.contains_key(fund))?;
-    let (Reconciled { counts, rows: breaks, bridges, .. }, warnings) = (answer.result, answer.warnings);
+    let (Reconciled { counts, rows: breaks, bridges, cancelled_rounding, .. }, warnings) =
+        (answer.result, answer.warnings);
     let own = Own {
         from_block,
         until_block: answer.until_block,
@@ -218,7 +219,13 @@ async fn reconcile_transactions(
     let mut saved = None;
     if let Some(saving) = saving {
         let (materiality, named_wallets) = (materiality.as_ref(), named_wallets.as_ref());
-        let matched = Some(Matching { question: &question, cut_offs, until_block: own.until_block, zone: &own.zone });
+        let matched = Some(Matching {
+            question: &question,
+            cut_offs,
+            until_block: own.until_block,
+            zone: &own.zone,
+            cancelled_rounding: &cancelled_rounding,
+        });
         let scope =
             Scope { bound: &bound, matched, funds: entries.keys().cloned().collect(), materiality, named_wallets };
         let rounded = Vec::from_iter(own.bridges.iter().filter_map(RoundedOff::of));

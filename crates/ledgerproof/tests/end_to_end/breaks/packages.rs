@@ -93,6 +93,34 @@ async fn the_rounding_of_transactions_is_warned_of_and_is_a_break_once_it_reache
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rounding_that_cancels_is_warned_of() -> Result<()> {
+    let (world, [ann, ..]) = firm_with(&[(80, CASH, ELM, 130), (90, CASH, ELM, 170)]).await?;
+    list_tokens(&world, "CASH").await?;
+    let moved = ann.json(0, "statement Elm --movements --at 1000").await?["movements"].take();
+    let row = |(nth, amount): (usize, u8)| format!("\nElm,{},{},{amount}", moved[nth]["time"], address(CASH));
+    let rows = [(0, 3), (1, 1), (2, 2)].map(row).concat();
+    world.turn.site.write("moves.csv", &format!("fund,date,token,amount{rows}"))?;
+    let question = "--transactions moves.csv --unit tokens --period FY --places 0";
+    ann.run(0, &format!("reconcile {question} --save r")).await?;
+    ann.run(0, &format!("certify {question} --out moves.json")).await?;
+    let [said, _] = certify(&ann, "Elm --period FY --include moves.json").await?;
+    assert!(said.contains("set aside as small or excluded: 1.") && !said.contains("other books"), "{said}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_clients_small_differences_do_not_make_a_certificate_one_of_other_books() -> Result<()> {
+    let (world, [ann, ..]) = firm().await?;
+    list_tokens(&world, "CASH").await?;
+    let policy = "--period FY --prices prices.csv --threshold 0.1";
+    ann.save(&format!("{policy} --save r"), &[("Elm", CASH, 306), ("Oak", CASH, 1006), ("Oak", GOLD, 50)]).await?;
+    ann.run(0, &format!("certify Elm --books books.csv --unit base {policy} --out elm.json")).await?;
+    let [said, _] = certify(&ann, "Elm --period FY --include elm.json").await?;
+    assert!(said.contains("1 open") && !said.contains("other books"), "{said}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_package_warns_of_its_own_funds_only_and_of_each_that_nothing_has_compared() -> Result<()> {
     let (world, [ann, _, eve]) = firm().await?;
     list_tokens(&world, "CASH").await?;

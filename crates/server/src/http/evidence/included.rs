@@ -12,8 +12,7 @@ use evidence::package::{FileNames, INCLUDED, Manifest};
 use evidence::{Answer, BreakList, Draft, Keys, Report};
 use holdings::Subject;
 use query::Bound;
-use reconciliation::transactions::Bridge;
-use reconciliation::{Amount, Assessment, Materiality};
+use reconciliation::{Amount, Assessment};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use workpapers::{Compared, LastRun, Row};
 
@@ -104,76 +103,59 @@ pub async fn noted(node: &Node, caller: &Caller, included: Vec<Included>, list: 
 /// A difference, as a certificate and a register both have it.
 type Difference = (Asset, Option<Address>, Amount);
 
-/// What one reconciliation found in one fund.
-#[derive(Default, PartialEq)]
-struct Outcome {
-    books_sha256: B256,
-    /// The digests of its breaks, in order.
-    breaks: Vec<B256>,
-    set_aside: u64,
+fn digest((asset, wallet, difference): &Difference) -> B256 {
+    ledger::digest(&(asset.token, asset.token_id, wallet, difference))
 }
 
-impl Outcome {
-    fn add(&mut self, (asset, wallet, difference): Difference) {
-        self.breaks.push(ledger::digest(&(asset.token, asset.token_id, wallet, difference)));
-    }
-}
-
-/// That of each fund's last run of each kind.
+/// Each fund's last run of each kind, with the digests of its breaks, in order.
 #[derive(Default)]
-pub struct SavedBooks(BTreeMap<(Compared, String), Outcome>);
+pub struct SavedBooks(BTreeMap<(Compared, String), (LastRun, Vec<B256>)>);
 
 impl SavedBooks {
     pub fn new(last_runs: BTreeMap<(Compared, String), LastRun>, breaks: &[Row]) -> Self {
-        let outcome = |LastRun { books_sha256, set_aside }| Outcome { books_sha256, set_aside, breaks: Vec::new() };
-        let mut all = BTreeMap::from_iter(last_runs.into_iter().map(|(key, run)| (key, outcome(run))));
+        let mut all = BTreeMap::from_iter(last_runs.into_iter().map(|(key, run)| (key, (run, Vec::new()))));
         for Row { compared, finding, .. } in breaks.iter().filter(|row| row.state.stands()) {
-            let own = all.get_mut(&(*compared, finding.fund.to_string())).expect("its last run has found it");
-            own.add((finding.asset(), finding.wallet, finding.difference.clone()));
+            let (_, own) = all.get_mut(&(*compared, finding.fund.to_string())).expect("its last run has found it");
+            own.push(digest(&(finding.asset(), finding.wallet, finding.difference.clone())));
         }
-        all.values_mut().for_each(|own| own.breaks.sort_unstable());
+        all.values_mut().for_each(|(_, own)| own.sort_unstable());
         Self(all)
     }
 
     /// Whether a certificate has compared another file, or has found anything else in it, for any of its funds.
     ///
-    /// A certificate does not say which sheet of a file it read, or how.
+    /// A certificate does not say which sheet of a file it read, or how. Its differences count as the run would have kept them.
     fn differ_from(&self, report: &Report) -> bool {
-        let materiality = match &report.answer {
-            Answer::Reconciliation { materiality, .. } => materiality.as_deref(),
-            Answer::Transactions(matched) => matched.materiality.as_ref(),
-            Answer::Holdings { .. } | Answer::Statement { .. } => None,
-        };
-        let is_material = materiality.and_then(Materiality::material_in_aggregate).is_some();
-        let mut found = BTreeMap::<String, Outcome>::new();
-        let mut note = |fund: &String, assessment: &Assessment, difference: Difference| {
-            let own = found.entry(fund.clone()).or_default();
-            if assessment.is_saved(is_material) { own.add(difference) } else { own.set_aside += 1 }
-        };
         let (compared, books_sha256) = match &report.answer {
-            Answer::Reconciliation { books_sha256, rows, .. } => {
-                rows.iter()
-                    .for_each(|it| note(&it.fund, &it.assessment, (it.asset(), it.wallet, it.difference.clone())));
-                (Compared::Balances, *books_sha256)
-            }
-            Answer::Transactions(matched) => {
-                let rounded = |it: &'_ Bridge| Some((it.rounded_off()?, (it.asset(), it.wallet, it.rounding.clone())));
-                for it in &matched.rows {
-                    note(&it.fund, &it.assessment, (it.asset(), it.wallet, it.difference.clone()));
-                }
-                for (bridge, (assessment, difference)) in
-                    matched.bridges.iter().filter_map(|it| Some((it, rounded(it)?)))
-                {
-                    note(&bridge.fund, &assessment, difference);
-                }
-                (Compared::Transactions, matched.books_sha256)
-            }
+            Answer::Reconciliation { books_sha256, .. } => (Compared::Balances, *books_sha256),
+            Answer::Transactions(matched) => (Compared::Transactions, matched.books_sha256),
             Answer::Holdings { .. } | Answer::Statement { .. } => return false,
         };
-        report.funds.iter().filter_map(|fund| fund.name.clone()).any(|fund| {
-            let mut own = Outcome { books_sha256, ..found.remove(&fund).unwrap_or_default() };
-            own.breaks.sort_unstable();
-            self.0.get(&(compared, fund)).is_some_and(|saved| *saved != own)
+        let saved = |fund: &String| self.0.get(&(compared, fund.clone()));
+        let mut found = BTreeMap::<String, (Vec<B256>, u64)>::new();
+        let mut note = |fund: &String, assessment: &Assessment, difference: Difference| {
+            let (breaks, set_aside) = found.entry(fund.clone()).or_default();
+            let is_saved = saved(fund).is_some_and(|(run, _)| assessment.is_saved(run.has_small_breaks));
+            if is_saved { breaks.push(digest(&difference)) } else { *set_aside += 1 }
+        };
+        if let Answer::Reconciliation { rows, .. } = &report.answer {
+            rows.iter().for_each(|it| note(&it.fund, &it.assessment, (it.asset(), it.wallet, it.difference.clone())));
+        } else if let Answer::Transactions(matched) = &report.answer {
+            for it in &matched.rows {
+                note(&it.fund, &it.assessment, (it.asset(), it.wallet, it.difference.clone()));
+            }
+            for it in matched.bridges.iter().filter(|it| saved(&it.fund).is_some_and(|(run, _)| !run.may_hide_rounding))
+            {
+                if let Some(assessment) = it.rounded_off() {
+                    note(&it.fund, &assessment, (it.asset(), it.wallet, it.rounding.clone()));
+                }
+            }
+        }
+        report.funds.iter().filter_map(|fund| fund.name.as_ref()).any(|fund| {
+            let (mut breaks, set_aside) = found.remove(fund).unwrap_or_default();
+            breaks.sort_unstable();
+            saved(fund)
+                .is_some_and(|(run, own)| (run.books_sha256, run.set_aside, own) != (books_sha256, set_aside, &breaks))
         })
     }
 }

@@ -70,12 +70,12 @@ impl Scheduled {
         let of_disputes = runs.iter().filter(|it| it.is_disputed).map(|it| {
             let RunRow { register, saved_at, .. } = &it.run;
             format!(
-                "The earlier run of {register} at {saved_at} looked at blocks that were disputed afterwards. A break that only \
-                 it found may name a movement that the chain does not have."
+                "The earlier run of {register} at {saved_at} looked at blocks that were disputed, and is not known to be later than \
+                 the resolution. A break that only it found may name a movement that the chain does not have."
             )
         });
         let of_policy = counted(
-            last_runs.values().map(|run| run.set_aside).sum(),
+            last_runs.values().map(|run| run.set_aside + run.cancelled_rounding).sum(),
             "Differences that the last runs set aside as small or excluded",
             "They are not among the breaks",
         );
@@ -91,6 +91,7 @@ impl Scheduled {
             .chain(of_restore)
             .chain(of_disputes)
             .chain(of_sums)
+            .chain(runs.iter().flat_map(unknown))
             .chain(of_policy)
             .chain(of_tokens)
             .collect();
@@ -121,6 +122,18 @@ impl Scheduled {
             books: SavedBooks::new(last_runs, &breaks),
         })
     }
+}
+
+/// A warning for each thing that a run of 0.7.0 has not kept.
+fn unknown(run: &ScheduledRun) -> impl Iterator<Item = String> {
+    let RunRow { register, saved_at, .. } = &run.run;
+    let questions = [
+        run.may_hide_rounding.then_some("it set rounding aside"),
+        run.may_be_material.then_some("these funds' own small differences together reach the threshold"),
+    ];
+    questions.into_iter().flatten().map(move |question| {
+        format!("The run of {register} at {saved_at} was saved by 0.7.0, which did not keep whether {question}. Save it again.")
+    })
 }
 
 /// A warning for each two people of whom one could have done what both did.

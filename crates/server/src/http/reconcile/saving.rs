@@ -88,6 +88,7 @@ pub struct Matching<'a> {
     pub cut_offs: [Option<Millis>; 2],
     pub until_block: Height,
     pub zone: &'a str,
+    pub cancelled_rounding: &'a BTreeMap<String, u64>,
 }
 
 impl Saving {
@@ -151,7 +152,8 @@ impl Saving {
             set_aside: set_aside.into(),
             is_material_in_aggregate,
             small_values: small_values.into(),
-            resolved_disputes: 0,
+            cancelled_rounding: matched.map(|it| it.cancelled_rounding.clone().into()).unwrap_or_default(),
+            resolved_disputes: None,
         };
         let words = format!(
             "save a run of block {} in the register {register}: books with SHA-256 {books_sha256:x}",

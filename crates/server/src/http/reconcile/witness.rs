@@ -75,9 +75,7 @@ impl<'a> Exact<'a> {
 }
 
 fn of_transaction(finding: &Finding, pairs: &Pairs, is_by_wallet: bool) -> Fate {
-    // A duplicate names the movement of the row that it repeats.
-    let has_movement = finding.block.is_some() && &*finding.kind != "duplicate";
-    let (asset, hash) = (finding.asset(), finding.tx_hash.as_deref().filter(|_| has_movement));
+    let (asset, hash) = (finding.asset(), finding.tx_hash.as_deref().filter(|_| finding.has_movement()));
     if finding.wallet.is_some() && !is_by_wallet {
         Fate::OtherWallets
     } else if pairs.has_all(asset) || hash.is_some_and(|&hash| pairs.has_transaction(asset, hash, finding.wallet)) {
