@@ -8,10 +8,13 @@ use corvid::{Address, Asset, B256};
 use num_bigint::{BigInt, BigUint, Sign};
 use std::collections::BTreeSet;
 
+/// One wallet's part of a transaction in one asset, or the fund's.
+type Part = (Asset, B256, Option<Address>);
+
 #[derive(Debug, Default)]
 pub struct Pairs {
-    /// In order: each wallet's part of each transaction whose rows are all paired, and whether its movements are too.
-    transactions: Vec<((Asset, B256, Option<Address>), bool)>,
+    /// In order, those of the transactions whose rows are all paired, each with whether its movements are too.
+    transactions: Vec<(Part, bool)>,
     /// Those with a row or a movement in the period that is in no pair.
     unpaired: BTreeSet<Asset>,
 }

@@ -36,7 +36,7 @@ fn wallet(fund: u64, nth: u64) -> u64 {
 }
 
 fn movements_of(fund: u64) -> &'static [(u64, u64, i64)] {
-    if fund % 2 == 0 { &MOVEMENTS[..RECEIPTS] } else { &MOVEMENTS }
+    if fund.is_multiple_of(2) { &MOVEMENTS[..RECEIPTS] } else { &MOVEMENTS }
 }
 
 /// It has the time of one movement, and perhaps the hash of a receipt.
