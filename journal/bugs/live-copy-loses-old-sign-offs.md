@@ -14,7 +14,7 @@ By reading, a file that was attached a second time had the same fault, since the
 
 **Cost.** Up to 10,000 more packs in the archive, each with up to 64 KiB of entries, and about 150 bytes of the ledger for each.
 
-**Left.** A copy during which over 10,000 entries are made can still lack one file's older entries. The backup then gives those that it has.
+**Left.** A copy during which over 10,000 entries are made can still lack one file's older entries. The backup then gives those that it has. `known_issue_an_earlier_file_is_forgotten_after_ten_thousand_entries` shows it.
 
 **Tests.** `a_copy_of_the_archive_whose_packs_are_older_than_its_record_has_every_earlier_entry`, `an_extended_file_is_remembered_with_its_pack_though_it_is_no_longer_listed`,
 `a_file_that_is_attached_again_stays_where_it_is` and `a_pack_with_an_earlier_file_of_entries_is_kept`.

@@ -21,7 +21,7 @@ impl Fixture {
     /// Commits the next entry, as `edit` leaves it and its file. Returns the ID of that request too.
     fn append_as(&mut self, edit: impl FnOnce(&mut Append, &mut File)) -> (Result<Outcome, Refusal>, u128) {
         let (holder, after) = (self.acquire(Task::Workpapers), self.state.recorded_workpapers());
-        let (digest, part) = (B256::repeat_byte(after.entries as u8 + 1), holder.name());
+        let (digest, part) = (B256::repeat_byte((after.entries + 1) as u8), holder.name());
         let (topics, attachments, gives_up, gives_up_attachments) = Default::default();
         let mut append = Append {
             after,
@@ -180,4 +180,15 @@ fn an_extended_file_is_remembered_with_its_pack_though_it_is_no_longer_listed() 
     let earlier = Vec::from_iter(head.earlier.iter().map(|it| (it.before, it.end.entries, it.file.hash)));
     assert_eq!(earlier, [(0, 1, first.hash)]);
     assert!(head.earlier_packs().eq([first.archived.unwrap().pack]) && head.for_backup().earlier.is_empty());
+}
+
+/// A copy of the archive that began before them has only the first file.
+#[test]
+fn known_issue_an_earlier_file_is_forgotten_after_ten_thousand_entries() {
+    let mut ledger = with_ann();
+    for nth in 0..10_002 {
+        ledger.append_as(|it, _| it.extends_last = nth > 0).0.unwrap();
+        ledger.record();
+    }
+    assert_eq!(ledger.state.workpapers.earlier[0].end.entries, 2);
 }
