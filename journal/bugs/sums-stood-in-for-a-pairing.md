@@ -16,5 +16,5 @@
 
 **Cost.** A correction in split or netted rows is set aside, and so is one of a joining or a leaving.
 
-**Test.** `whatever_the_books_the_options_and_the_order_of_runs_only_what_agrees_exactly_is_cleared` now has rounding, netting, and wallets that join and leave. Its judge asks of each row whether it is true.
+**Test.** `whatever_the_books_the_options_and_the_order_of_runs_only_what_agrees_exactly_is_cleared` now has rounding, netting, and wallets that join and leave. Its judge asks of each row whether it is true. It failed within 17 runs with each of three rules switched off: the spare row in another wallet, the refusal of sums with no hash, and the cover of the whole period.
 The three tests in `reconciliation/tests/matching/exact.rs` have the single cases.
