@@ -10,8 +10,10 @@ So one person could [explain and approve a break](bugs/one-person-approved-their
 | Compare subjects alone | Entries of 0.7.0, users with an admin's token and `sign-in end NAME` have only a name |
 | **An account, and every name that it has had** | |
 
-**The choice.** A `Person` has a digest of the issuer and the subject, if they sign in, and the names under which the ledger has seen that account. Two may be one person if their accounts are equal, or if they are shown by one name.
-Where either has no account, any shared name counts. So every doubt is a refusal.
+**The choice.** A `Person` has a digest of the issuer and the subject, if they sign in, and the names under which the ledger has seen that account. Two may be one person if their accounts are equal, or if they share any name or subject. So every doubt is a refusal, and two people who have had one address in turn cannot approve each other's work.
+
+An independent test, run by a model, found two holes in the first version. That let two different accounts pass unless they were shown by one name, but some providers give an access token the address as its subject.
+And the author of a sign-off of 0.7.0 passed for another than an account whose name the ledger had never seen. Such an account can now approve none of those.
 
 The ledger keeps up to 32 names for each account, for good, and a backup has them. A sign-off stores its author's `Person`, so a later change of the settings does not change what an entry says.
 
@@ -22,4 +24,6 @@ It does not refuse the approval, since a small firm with no provider may have on
 
 - The budgets for memory, turns and the query log still go by name. A person with two names has two shares.
 - Entra ID gives each application its own `sub`. If the API is registered apart from the client, a person's access token has another subject than their sign-in, and with no address it is another person here. Its claim `oid` would join them. No hosted provider was at hand to try that.
+- An admin who makes two tokens, and uses both, gets no warning.
+- Someone whose address changed before the upgrade can approve what they explained under the old one.
 - The makers of tokens from 0.7.0 or earlier are not known.

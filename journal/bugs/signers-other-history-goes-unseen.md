@@ -10,6 +10,9 @@ That is right for choosing what to fetch, but it left out evidence that the node
 
 **Fix.** The search for a dispute goes over *witnesses*, which are the endpoints and each signer by itself.
 
+An independent test of that fix, run by a model, saw the orphan stay certified for 31 to 95 s more while the endpoint was down. Each step of the search for the lowest conflict waited for every witness.
+Leaving out the endpoints that rest still took 12 s, since one rests only after it has failed. A step now ends at the first conflict, or once every signer has answered. Only that test's script shows this part.
+
 **Cost.** Each node with the ledger role asks each signer for its newest checkpoint about once a second, which costs the signer no call to its endpoints.
 A signer that stays on the fallen history raises the dispute again after a restore, however far behind it is.
 

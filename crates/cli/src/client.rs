@@ -46,13 +46,23 @@ pub struct Call {
     content_type: Option<String>,
     /// All attempts at a change have this ID.
     change_id: Option<String>,
+    /// That of the reply which a change was made from. By default it is the newest.
+    revision: Option<HeaderValue>,
 }
 
 impl Call {
     /// `path` is below `/v1`.
     pub fn new(method: Method, path: &[&str]) -> Self {
         let path = ["v1"].iter().chain(path).map(ToString::to_string).collect();
-        Self { method, path, query: Vec::new(), body: Bytes::new(), content_type: None, change_id: None }
+        Self {
+            method,
+            path,
+            query: Vec::new(),
+            body: Bytes::new(),
+            content_type: None,
+            change_id: None,
+            revision: None,
+        }
     }
 
     pub fn get(path: &str) -> Self {
@@ -90,6 +100,11 @@ impl Call {
     /// Marks a change. An attempt that is given up then cannot undo a later change, whenever it arrives.
     pub fn fenced(self) -> Self {
         Self { change_id: Some(format!("{:032x}", rand::random::<u128>())), ..self }
+    }
+
+    /// Has the change refused if its subject has changed since the reply with this revision.
+    pub fn since(self, revision: Option<HeaderValue>) -> Self {
+        Self { revision, ..self }
     }
 
     pub fn with(mut self, name: &'static str, value: Option<impl ToString>) -> Self {
@@ -226,6 +241,12 @@ impl Client {
         Ok(serde_json::from_slice(&self.bytes(call).await?)?)
     }
 
+    /// With the ledger's revision.
+    pub async fn json_at_revision<T: DeserializeOwned>(&self, call: &Call) -> Result<(T, Option<HeaderValue>)> {
+        let Reply { response, body, .. } = self.send(call, Reading::Whole).await?;
+        Ok((serde_json::from_slice(&body)?, response.headers().get(LEDGER_REVISION).cloned()))
+    }
+
     pub async fn bytes(&self, call: &Call) -> Result<Vec<u8>> {
         Ok(self.send(call, Reading::Whole).await?.body)
     }
@@ -300,8 +321,10 @@ impl Client {
                     }
                     Err(Failure::Busy(error, retry_after)) => {
                         errors.push(format!("{}: {error}", url.authority()));
-                        let can_win =
-                            call.change_id.is_some() && in_doubt.is_none() && retry_after < CONTENTION_PATIENCE;
+                        let can_win = call.change_id.is_some()
+                            && call.revision.is_none()
+                            && in_doubt.is_none()
+                            && retry_after < CONTENTION_PATIENCE;
                         patience = patience.max(if can_win { CONTENTION_PATIENCE } else { UNAVAILABLE_PATIENCE });
                         pause = pause.max(retry_after.min(UNAVAILABLE_PATIENCE).mul_f64(rand::random_range(1.0..2.0)));
                     }
@@ -333,7 +356,7 @@ impl Client {
             return self.request(url, call, reading, None).await;
         }
         let me = self.request(url, &Call::get("me"), Reading::Whole, None).await?.response;
-        let revision = in_doubt.as_ref().or(me.headers().get(LEDGER_REVISION)).cloned();
+        let revision = in_doubt.as_ref().or(call.revision.as_ref()).or(me.headers().get(LEDGER_REVISION)).cloned();
         let result = self.request(url, call, reading, revision.as_ref()).await;
         if let Err(Failure::Passing(..)) = result {
             *in_doubt = revision;

@@ -4,12 +4,15 @@ use super::client::{Call, code_of};
 use super::funds::unregistered;
 use super::print::Format;
 use super::{Options, login};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use api::rows::{Rows, text};
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
+
+/// Begins the line by which a file names the settings that it was made from.
+const BASIS: &str = "# Based on the settings 0x";
 
 const USER_COLUMNS: &str = "name role funds expires";
 
@@ -100,7 +103,19 @@ impl SignIn {
         let (client, format) = (options.connect()?, options.format);
         match self {
             Self::Set { file } => {
-                let call = Call::new(Method::PUT, &["sign-in"]).body(settings_in(&file)?.to_string()).fenced();
+                let (written, mut revision) = (settings_in(&file)?, None);
+                if let Some(basis) = basis_of(&file)? {
+                    let (mut present, read_at): (Value, _) = client.json_at_revision(&Call::get("sign-in")).await?;
+                    let is_unchanged = basis == digest_of(&present);
+                    present.as_object_mut().into_iter().for_each(|all| all.retain(|_, value| !value.is_null()));
+                    ensure!(
+                        is_unchanged || present == written,
+                        "the settings have changed since `sign-in show` printed this file, and setting it would undo that: \
+                         edit what it prints now, or delete the file's line that begins with {BASIS:?}"
+                    );
+                    revision = read_at;
+                }
+                let call = Call::new(Method::PUT, &["sign-in"]).body(written.to_string()).fenced().since(revision);
                 let settings: Value = client.json(&call).await?;
                 let row = |(name, it): (_, &Value)| json!({"group": name, "role": it["role"], "funds": it["funds"]});
                 let groups = Value::from_iter(settings["groups"].as_object().into_iter().flatten().map(row));
@@ -143,8 +158,18 @@ fn settings_in(file: &Path) -> Result<Value> {
     Ok(settings)
 }
 
+fn digest_of(settings: &Value) -> String {
+    format!("{:x}", ledger::digest(&settings.to_string()))
+}
+
+fn basis_of(file: &Path) -> Result<Option<String>> {
+    let text = String::from_utf8(setup::read(file)?)?;
+    Ok(text.lines().find_map(|line| line.trim_start_matches('\u{feff}').strip_prefix(BASIS)).map(|it| it.trim().into()))
+}
+
 fn as_file(mut settings: Value) -> Result<String> {
+    let basis = digest_of(&settings);
     replace_funds(&mut settings, Value::Null, ALL_FUNDS.into());
     settings.as_object_mut().into_iter().for_each(|all| all.retain(|_, value| !value.is_null()));
-    Ok(toml::to_string(&settings)?)
+    Ok(format!("{BASIS}{basis}\n{}", toml::to_string(&settings)?))
 }

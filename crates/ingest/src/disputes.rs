@@ -6,7 +6,7 @@
 use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
 use ethereum_rpc::signer::Signers;
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use ledger::{Command, IngestLog};
 use std::collections::BTreeSet;
 
@@ -72,10 +72,24 @@ impl Ingest {
     /// Two checkpoints at `height` that differ, from among the stored one and every witness's.
     async fn rivals(&self, height: Height) -> Option<[Checkpoint; 2]> {
         let witnesses = self.source.endpoints().map(Witness::Endpoint).chain(self.signers().map(Witness::Signer));
-        let served = join_all(witnesses.map(|witness| self.served_checkpoint(witness, height))).await;
-        let mut all = self.stored_checkpoint(height).await.into_iter().chain(served.into_iter().flatten());
-        let first = all.next()?;
-        Some([first, all.find(|other| other.hash != first.hash)?])
+        let ask = async |witness| (witness, self.served_checkpoint(witness, height).await);
+        let mut served = FuturesUnordered::from_iter(witnesses.map(ask));
+        let (mut first, mut signers_heard) = (self.stored_checkpoint(height).await, 0);
+        // Orphans stay certified until the search ends, so it waits for nobody needlessly.
+        while let Some((witness, next)) = served.next().await {
+            match first.zip(next) {
+                Some((first, next)) if first.hash != next.hash => return Some([first, next]),
+                _ => first = first.or(next),
+            }
+            // An endpoint has only what some signer has signed.
+            if matches!(witness, Witness::Signer(_)) && next.is_some() {
+                signers_heard += 1;
+                if signers_heard == self.signers().len() {
+                    break;
+                }
+            }
+        }
+        None
     }
 
     pub(crate) async fn served_checkpoint(&self, witness: Witness, height: Height) -> Option<Checkpoint> {

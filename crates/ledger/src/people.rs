@@ -12,25 +12,32 @@ const MOST_NAMES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Person {
-    name: String,
     /// A digest of the issuer and the subject. A user with an admin's token has none.
     account: Option<B256>,
     /// All that they have been called, in lower case. A token that lacks the name's claim is called by its subject.
     names: BTreeSet<String>,
+    /// Whether they may have had an account that was not noted.
+    is_unknown: bool,
 }
 
 impl Person {
-    /// Someone of whom only the name is known.
+    /// Someone with no account.
     pub fn named(name: &str) -> Self {
-        Self { name: name.into(), account: None, names: [name.to_lowercase()].into() }
+        Self { account: None, names: [name.to_lowercase()].into(), is_unknown: false }
     }
 
-    /// Whether both may be one person. Two under one name always may, since no reader could tell them apart.
+    /// Whether both may be one person. A shared name counts, since some providers give a token another subject than a sign-in.
     pub fn may_be(&self, other: &Self) -> bool {
-        match self.account.zip(other.account) {
-            Some((own, theirs)) => own == theirs || User::is_one_name(&self.name, &other.name),
-            None => !self.names.is_disjoint(&other.names),
-        }
+        let hides = |one: &Self, other: &Self| one.is_unknown && other.is_nameless();
+        (self.account.is_some() && self.account == other.account)
+            || !self.names.is_disjoint(&other.names)
+            || hides(self, other)
+            || hides(other, self)
+    }
+
+    /// Whether the ledger has only ever seen their subject.
+    fn is_nameless(&self) -> bool {
+        self.account.is_some() && self.names.len() == 1
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
@@ -47,8 +54,9 @@ pub struct Holder {
 }
 
 impl Holder {
+    /// The author of a sign-off of 0.7.0, of whom only the name is known.
     pub fn named(name: &str) -> Self {
-        Self { person: Person::named(name), token_makers: BTreeSet::new() }
+        Self { person: Person { is_unknown: true, ..Person::named(name) }, token_makers: BTreeSet::new() }
     }
 
     pub fn has_token_from(&self, other: &Self) -> bool {
@@ -78,7 +86,7 @@ impl Access {
             Some(session) => Holder { person: self.person_in(session), token_makers: BTreeSet::new() },
             None => {
                 let token_makers = self.people.token_makers.get(&user.name).cloned().unwrap_or_default();
-                Holder { token_makers, ..Holder::named(&user.name) }
+                Holder { person: Person::named(&user.name), token_makers }
             }
         }
     }
@@ -101,7 +109,7 @@ impl Access {
         let account = self.account_of(session);
         let mut names = self.people.names.get(&account).cloned().unwrap_or_default();
         names.extend([&session.name, &session.subject].map(|it| it.to_lowercase()));
-        Person { name: session.name.clone(), account: Some(account), names }
+        Person { account: Some(account), names, is_unknown: false }
     }
 
     pub(crate) fn note_name(&mut self, session: &Session) {

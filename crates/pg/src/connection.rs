@@ -117,8 +117,8 @@ impl Connection {
         Self {
             memory: backend.server.engine.memory(&backend.name),
             spare: Budget::new("spare memory", SPARE_BYTES).account(&backend.name),
+            writer: writer.guarded_by(backend.rights_check()),
             backend,
-            writer,
             transaction: Transaction::new(settings),
             prepared,
             portals,

@@ -166,8 +166,7 @@ impl Rows {
         let mut encoded = encoded.try_buffered(BATCHES_AHEAD).boxed();
         while let Some((rows, messages)) = encoded.try_next().await? {
             count += rows;
-            writer.send_encoded(messages);
-            writer.flush_if_full().await?;
+            writer.send_rows(messages).await?;
         }
         Ok(count)
     }

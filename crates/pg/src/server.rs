@@ -112,7 +112,7 @@ pub struct Backend {
     pub key: (i32, i32),
     token: String,
     /// As of the last statement. Open cursors were made with these rights at most.
-    rights: Mutex<Option<User>>,
+    rights: Arc<Mutex<Option<User>>>,
     /// `None` until the user has signed in.
     _counted: Option<Held>,
 }
@@ -120,6 +120,16 @@ pub struct Backend {
 impl Backend {
     pub fn token_hash(&self) -> alloy_primitives::B256 {
         User::hash_token(&self.token)
+    }
+
+    /// A check that the user still has the rights of the last statement, by this node's own view.
+    pub fn rights_check(&self) -> impl Fn() -> Result<()> + use<> {
+        let (ledger, rights) = (self.server.ledger.clone(), self.rights.clone());
+        move || {
+            let (view, rights) = (ledger.view(), rights.lock());
+            let revoked = rights.as_ref().filter(|user| !view.access.is_current(user));
+            revoked.map_or(Ok(()), |user| Err(query::revocation(&view, user).into()))
+        }
     }
 
     /// The user with today's rights, unless the token or one of the rights has been revoked.
@@ -274,7 +284,7 @@ impl Server {
             token,
             key,
             cancel: Arc::default(),
-            rights: Mutex::default(),
+            rights: Arc::default(),
             _counted: None,
         };
         // Limits and the query log go by the name as it is listed, in whichever letter case it was sent.

@@ -15,6 +15,8 @@ pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Of what a client sends before it has signed in.
 pub const MAX_STARTUP_BYTES: usize = 10_000;
 const BUFFER_BYTES: usize = 64 << 10;
+/// What a client must read within its patience, and may read between two checks of its rights.
+const WRITE_BYTES: usize = 16 * BUFFER_BYTES;
 /// A client that takes no byte for this long is dropped, with whatever its statement holds.
 const WRITE_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -214,11 +216,31 @@ impl Reader {
 pub struct Writer {
     socket: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: BytesMut,
+    /// Fails once the client may have no more rows.
+    check_rights: Box<dyn Fn() -> Result<()> + Send + Sync>,
 }
 
 impl Writer {
     pub fn new(socket: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
-        Self { socket: Box::new(socket), buffer: BytesMut::new() }
+        Self { socket: Box::new(socket), buffer: BytesMut::new(), check_rights: Box::new(|| Ok(())) }
+    }
+
+    pub fn guarded_by(self, check_rights: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { check_rights: Box::new(check_rights), ..self }
+    }
+
+    /// Sends encoded rows a few at a time, and none once the client has lost its rights. One batch may be huge.
+    pub async fn send_rows(&mut self, mut messages: BytesMut) -> Result<()> {
+        while !messages.is_empty() {
+            (self.check_rights)()?;
+            let mut end = if messages.len() <= WRITE_BYTES { messages.len() } else { 0 };
+            while end < messages.len().min(WRITE_BYTES) {
+                end += 1 + (&messages[end + 1..]).get_u32() as usize;
+            }
+            self.send_encoded(messages.split_to(end));
+            self.flush_if_full().await?;
+        }
+        Ok(())
     }
 
     pub fn send(&mut self, message: impl Message) -> Result<()> {
@@ -258,7 +280,7 @@ impl Writer {
 
     pub async fn flush(&mut self) -> Result<()> {
         while !self.buffer.is_empty() {
-            patiently(self.socket.write_all_buf(&mut (&mut self.buffer).take(16 * BUFFER_BYTES))).await?;
+            patiently(self.socket.write_all_buf(&mut (&mut self.buffer).take(WRITE_BYTES))).await?;
         }
         // An idle connection must not keep the memory of its largest answer.
         self.buffer = BytesMut::new();

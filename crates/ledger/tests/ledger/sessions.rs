@@ -396,8 +396,10 @@ fn a_person_is_known_by_their_account_and_by_every_name_that_it_has_had() {
     for (name, subject) in [("7", "7"), ("anne", "7"), ("bob", "8")] {
         assert!(adopt_as(&mut ledger, name, subject, 0));
     }
+    // Its subject is an earlier name of hers.
+    assert!(adopt_as(&mut ledger, "Anne", "Anne", 0));
     let person = |token| ledger.state.access.holder_of(&holder(&ledger, token).unwrap()).person;
-    let others = ["ann's", "7", "anne"].map(person).into_iter().chain(["Ann", "7", "anne"].map(Person::named));
+    let others = ["ann's", "7", "anne", "Anne"].map(person).into_iter().chain(["Ann", "7", "anne"].map(Person::named));
     for other in others {
         assert_eq!(["ann's", "7", "anne", "bob"].map(|token| person(token).may_be(&other)), [true, true, true, false]);
     }
@@ -426,4 +428,16 @@ fn a_token_is_known_to_come_from_its_maker_and_from_that_admins() {
         ["ann's", "bob's", "cy's", "di's"].map(|it| ledger.state.access.holder_of(&holder(&ledger, it).unwrap()));
     assert_eq!([&ann, &bob, &cy].map(|maker| di.has_token_from(maker)), [true, true, false]);
     assert_eq!([&ann, &cy, &di].map(|maker| bob.has_token_from(maker)), [true, false, false]);
+}
+
+#[test]
+fn an_account_that_has_shown_no_name_may_be_anybody_who_signed_off_in_0_7() {
+    let mut ledger = signed_in(&["north"]);
+    assert!(adopt_as(&mut ledger, "9", "9", 0));
+    let [nameless, ann] = ["9", "ann's"].map(|it| ledger.state.access.holder_of(&holder(&ledger, it).unwrap()).person);
+    let earlier = ledger::Holder::named("cy").person;
+    assert_eq!(
+        [earlier.may_be(&nameless), earlier.may_be(&ann), Person::named("cy").may_be(&nameless)],
+        [true, false, false]
+    );
 }

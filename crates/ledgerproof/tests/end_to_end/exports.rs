@@ -3,6 +3,7 @@
 use crate::operations::cli;
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt};
 use harness::wait::{require, until};
 use serde_json::{Value, json};
 use std::process::{Output, Stdio};
@@ -144,6 +145,27 @@ async fn a_removed_admin_gets_no_more_of_a_reply_that_has_begun() -> Result<()> 
             assert_eq!(text.matches('"').count() % 2, 1, "a CSV reader would take the file");
         }
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_user_gets_no_more_of_a_large_batch_over_postgres() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, token) = (&world.cluster.manifest, world.client().add_analyst("ann").await?);
+    let mut config: tokio_postgres::Config = admin.nodes[0].pg.parse()?;
+    let (client, connection) = config.user("ann").password(token).connect(tokio_postgres::NoTls).await?;
+    tokio::spawn(connection);
+    let wide = "SELECT lpad(n::text, 4000, 'x') AS a, rpad(n::text, 4000, 'x') AS b FROM generate_series(1, 8000) AS series(n)";
+    let mut rows = std::pin::pin!(client.simple_query_raw(wide).await?);
+    // The description, and the first row.
+    for _ in 0..2 {
+        rows.try_next().await?;
+    }
+    cli(admin, &["users", "remove", "ann"]).await?;
+    // That node has then seen it.
+    admin.clients()?[0].get("/v1/me", &[]).await?.ok()?;
+    let rest: Vec<_> = rows.collect().await;
+    assert!(rest.len() < 4000 && rest.iter().any(Result::is_err), "{} more rows came", rest.len());
     Ok(())
 }
 

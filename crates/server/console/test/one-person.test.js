@@ -1,4 +1,4 @@
-// A sign-off takes two people, whatever one person is called.
+// A sign-off takes two people, whatever one person is called, and two admins undo nothing of each other's.
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
@@ -28,4 +28,14 @@ test("nobody approves their own explanation with a token that lacks their addres
   for (const token of [tokenOf("7"), tokenOf("7", "ann.new@firm.example"), tokenOf("8", "ANN@firm.example")])
     await assert.rejects(approve(token), /another person must approve/);
   assert.match((await approve(tokenOf("9", "bob@firm.example"))).stdout, /approved/);
+});
+
+test("an edit of what `sign-in show` printed undoes no change that came in between", async () => {
+  const [shown, file] = [(await demo.run("sign-in", "show")).stdout, `${BOOKS}.toml`];
+  const set = (/** @type {string} */ text) => (writeFileSync(file, text), demo.run("sign-in", "set", file));
+  const first = shown.replace("groups.audit", "groups.north");
+  await set(first);
+  await set(first);
+  await assert.rejects(set(shown.replace("= 300", "= 200")), /have changed since/);
+  assert.deepEqual(Object.keys((await demo.api("sign-in")).groups), ["north"]);
 });
