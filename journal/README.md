@@ -34,6 +34,7 @@ found it, its cause, the fix and the wrong guesses.
 - [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
 - [replacing-a-leader](replacing-a-leader.md): voters compare the leader with one another, and three options that were not built
 - [large-imports](large-imports.md): five million wallets in one change
+- [relay-tickets](relay-tickets.md): why no ring of mirrors can wait for each other
 
 ## The archive
 
@@ -48,6 +49,8 @@ found it, its cause, the fix and the wrong guesses.
 - [where-the-time-goes](where-the-time-goes.md): 11B events with the index by account, beside the limit of the machines
 - [fewer-requests](fewer-requests.md): shared looks at the record, and marks in batches, with the monthly cost
 - [query-log-copies](query-log-copies.md): the query log's copies, and its share of each disk
+- [one-list-of-what-must-be-kept](one-list-of-what-must-be-kept.md): why `status`, `check`, `backup` and `restore` share one list, and why good news needs a look at the archive.
+- [rotating-the-archives-key](rotating-the-archives-key.md): a ring of keys works, and why no new key can shut out a removed query node and still admit earlier backups
 
 ## Ingest
 
@@ -156,6 +159,11 @@ found it, its cause, the fix and the wrong guesses.
 - [where-an-export-ends](where-an-export-ends.md): the last block that a file reads, and where to resume
 - [warnings-worded-once](warnings-worded-once.md): where warnings are worded, and why they are strings
 - [negative-balances](negative-balances.md): which are marked, and the fourth format of certificates
+- [limits-against-the-bound](limits-against-the-bound.md): limits are held against the query's own bound
+- [warnings-of-a-query](warnings-of-a-query.md): a query has the warnings of its calls
+- [keys-of-caches](keys-of-caches.md): what each cache's key must have
+- [wallets-below-zero](wallets-below-zero.md): finding the wallets that are below zero
+- [owners-and-memory](owners-and-memory.md): how every task gets an owner, what waits for memory and what is refused, and why questions have no single counter.
 
 ## An auditor's work
 
@@ -169,6 +177,10 @@ found it, its cause, the fix and the wrong guesses.
 - [refresh-tokens-in-batches](refresh-tokens-in-batches.md): keeping long refresh tokens out of the record
 - [comparing-by-wallet](comparing-by-wallet.md): where a wallet's balances come from, and how transactions are matched by wallet
 - [rules-for-own-tables](rules-for-own-tables.md): scales, totals and the order of text in a user's own tables
+- [losses-and-room-of-the-registers](losses-and-room-of-the-registers.md): what a loss takes from the registers, and what they take of a node
+- [cleared-needs-a-witness](cleared-needs-a-witness.md): a break is cleared only on a witness
+- [one-control-for-changes](one-control-for-changes.md): every change in the console goes through one control
+- [who-a-person-is](who-a-person-is.md): accounts, names and the makers of tokens
 
 ## Checks and comparisons
 
@@ -211,3 +223,4 @@ found it, its cause, the fix and the wrong guesses.
 - [review-of-tests-0.7.0](review-of-tests-0.7.0.md): whether the last tests and patches are as strict as before, and could fail by chance
 - [dense-benchmarks](dense-benchmarks.md): benchmarks whose wallets are as busy as the target's
 - [oracle-in-parts](oracle-in-parts.md): an oracle for 100 billion events
+- [independent-check-of-0.8.0](independent-check-of-0.8.0.md): what independent tests found in 0.7.0 and in its fixes, and where their scripts are

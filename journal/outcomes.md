@@ -1,7 +1,192 @@
 # What became of each bug
 
-Every bug that has been reported against 0.3.0 or since. A name is that of the script or report that showed it. K1 to K82 and K101 to K189 are those that were compiled from
+Every bug that has been reported against 0.3.0 or since. A name is that of the script or report that showed it. K1 to K82, K101 to K189 and K201 to K290 are those that were compiled from
 this journal and the manual. A test whose name begins with `known_issue_` shows an open bug, and fails once that is fixed.
+
+## Against 0.7.0
+
+Where a row here is about a bug that also has one further down, this one is the later. [The independent tests](independent-check-of-0.8.0.md) found many of these.
+
+### The archive, backups and restores
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [`status` called the archive whole without the registers](bugs/archived-without-the-registers.md) | Fixed | [One list of what must be kept](one-list-of-what-must-be-kept.md) | `the_registers_count_as_unarchived_until_each_file_is_back_and_recorded` |
+| [`status` called an empty archive whole](bugs/empty-archive-called-whole.md) | Fixed | [One list of what must be kept](one-list-of-what-must-be-kept.md) | `the_disks_may_go_once_status_vouches_for_a_new_archive` |
+| [A repair of the archive was shown before the record had it](bugs/repair-shown-before-it-is-recorded.md) | Fixed | [One list of what must be kept](one-list-of-what-must-be-kept.md) | `the_query_log_is_back_only_once_the_record_says_so` |
+| [After a restore, only the archive had the registers](bugs/restored-registers-have-one-copy.md) | Fixed | [One list of what must be kept](one-list-of-what-must-be-kept.md) | `a_restored_cluster_passes_its_check_only_once_the_registers_would_outlive_the_archive` |
+| [`backup` and `restore` passed while only the stores had part of the query log](bugs/restore-shuts-out-the-query-log.md) | Fixed | [One list of what must be kept](one-list-of-what-must-be-kept.md) | `a_restore_refuses_to_shut_out_the_only_whole_copies_of_the_query_log` |
+| [`restore` left a register lost that its backup had](bugs/restore-ignores-the-backups-registers.md) | Fixed | | `a_restore_and_a_rehearsal_take_from_the_backup_what_has_rotted_in_the_archive` |
+| [A failed `backup` replaced the last copy of a register](bugs/backup-replaces-a-better-one.md) | Fixed | | `a_backup_that_lacks_a_file_of_the_registers_replaces_none_that_has_it` |
+| [`check` passed damaged copies of the query log](bugs/check-passes-damaged-copies-of-the-log.md) | Fixed | | `a_check_fails_once_for_damaged_copies_on_the_stores_and_names_those` |
+| [A bucket's folder markers made `restore` refuse](bugs/folder-markers-defeat-restore.md) | Fixed | | `a_folders_own_marker_is_none_of_its_objects` |
+| [A rotten entry of the record could outlive a `check`](bugs/rotten-entry-outlives-a-check.md) | Fixed | | `an_old_entry_is_read_again_within_minutes_however_fast_the_record_grows` |
+| [A restore from an older archive used IDs again, and warned of nothing](bugs/restore-from-an-older-archive-is-silent.md) | Fixed | | `a_restore_from_an_older_copy_says_how_new_that_is_uses_no_id_again_and_warns` |
+| [A second restore of one backup used the first one's IDs](bugs/second-restore-reuses-ids.md) | Fixed | | `a_second_restore_of_one_backup_skips_the_numbers_of_a_large_run_that_took_a_second` |
+| [A new disk counted as proof that no change was lost](bugs/new-disk-vouches-for-a-lost-record.md) | Fixed | | `new_disks_do_not_show_that_the_last_old_one_has_all_that_a_lost_archive_had` |
+| [Newer disks hid an accepted loss](bugs/newer-disks-void-an-accepted-loss.md) | Fixed | | `disks_that_are_ahead_of_an_older_copy_give_up_what_may_have_come_later_still` |
+| [A restored cluster founded itself without its registers](bugs/restored-cluster-founds-itself-empty.md) | Fixed: the loss is told | | `a_restored_cluster_that_loses_its_archive_before_it_starts_says_that_its_registers_are_lost` |
+
+### The registers' storage
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [A live copy of the archive lost old sign-offs](bugs/live-copy-loses-old-sign-offs.md) | Fixed, for up to 10,000 entries during the copy | [Design](losses-and-room-of-the-registers.md) | `a_copy_of_the_archive_whose_packs_are_older_than_its_record_has_every_earlier_entry` |
+| [One damaged attachment shut every restored register](bugs/one-bad-object-shuts-every-register.md) | Fixed | | `a_damaged_attachment_of_a_restored_backup_shuts_no_register_and_is_taken_if_it_comes_back` |
+| [A lost attachment failed every check and backup](bugs/lost-attachment-fails-checks-for-good.md) | Fixed | | `a_lost_attachment_fails_checks_and_backups_and_its_package_only_until_it_is_given_up` |
+| [Whole entries were dropped with a lost one](bugs/whole-entries-dropped-with-a-lost-one.md) | Fixed, but for sign-offs of what was lost | [Design](losses-and-room-of-the-registers.md) | `later_runs_outlive_a_lost_one_but_no_sign_off_passes_to_another_difference` |
+| [Saved runs filled every node's memory](bugs/saved-runs-end-every-node.md) | Fixed | [Design](losses-and-room-of-the-registers.md) | `no_kind_of_entry_takes_more_memory_than_it_is_charged` |
+| [Scans of `breaks` ended a node](bugs/scans-of-breaks-end-a-node.md) | Fixed | | `a_scan_of_the_breaks_reserves_its_memory_before_it_reads_and_ends_with_its_statement` |
+| [One user could use up the registers' room](bugs/one-user-ends-saving-for-all.md) | Fixed | [Design](losses-and-room-of-the-registers.md) | `each_person_leaves_room_for_the_next_and_together_they_stay_within_it` |
+| [One user's explanations held up the others'](bugs/bulk-sign-off-shuts-others-out.md) | Fixed | | `one_users_backlog_holds_up_another_for_one_entry` |
+
+### The query log
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [Nodes that had given up the store role kept the query log to themselves](bugs/former-stores-keep-the-log.md) | Fixed | [The query log's copies](query-log-copies.md) | `former_stores_give_a_lost_archive_its_log_back` |
+| [A lost archive sent the query log's readers in a circle](bugs/lost-archive-sends-readers-in-circles.md) | Fixed | | `what_was_past_the_share_is_named_once_the_archive_is_lost_and_the_rest_is_read` |
+| [The query log called a refused question answered](bugs/refused-question-logged-as-answered.md) | Fixed, unless its node then dies | | `a_refusal_that_no_spool_takes_goes_into_the_next_round` |
+| [The query log dropped a line that it could not parse](bugs/unparsed-line-dropped-from-the-log.md) | Fixed | | `a_line_that_passes_its_checksum_and_is_no_entry_is_named` |
+| [A down store's part of the query log got no new copy](bugs/down-store-leaves-one-copy-of-the-log.md) | Fixed while the share has room | [The query log's copies](query-log-copies.md) | `the_part_of_a_store_that_stays_down_is_copied_again_until_it_is_back` |
+| [A restart renewed every allowance of the query log](bugs/restart-renews-allowances.md) | Fixed | | `a_restart_renews_no_allowance` |
+| [A removed node can read what is archived later](bugs/removed-nodes-keys-stay-valid.md) | Open: a new key would shut out earlier backups | [Why a rotation gives the archive no new key](rotating-the-archives-key.md) | `known_issue_a_removed_nodes_key_opens_what_is_archived_after_a_rotation` |
+
+### Breaks and packages
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [Breaks that nobody had corrected were called cleared](bugs/uncorrected-breaks-were-cleared.md) | Fixed | [cleared-needs-a-witness](cleared-needs-a-witness.md) | `whatever_the_books_the_options_and_the_order_of_runs_only_what_agrees_exactly_is_cleared` |
+| [The witness took equal sums for a pairing](bugs/sums-stood-in-for-a-pairing.md) | Fixed | [cleared-needs-a-witness](cleared-needs-a-witness.md) | `nothing_without_a_hash_pairs_off_and_nothing_cancels` |
+| [A quarter's run cleared an invented row that had only been redated](bugs/a-quarter-cleared-a-redated-row.md) | Fixed | [cleared-needs-a-witness](cleared-needs-a-witness.md) | `a_row_with_no_movement_is_cleared_only_by_a_run_of_all_the_period_in_which_it_was_found` |
+| [What a run of 0.7.0 had not kept was guessed](bugs/old-runs-were-guessed-at.md) | Fixed |  | `a_package_tells_what_a_last_run_of_0_7_has_not_kept_of_its_own_funds` |
+| [A client's own certificate was said to be of other books](bugs/own-certificate-was-of-other-books.md) | Fixed |  | `another_clients_small_differences_do_not_make_a_certificate_one_of_other_books` |
+| [Rounding that added up to nothing had no warning](bugs/cancelling-rounding-had-no-warning.md) | Fixed |  | `rounding_that_cancels_is_warned_of` |
+| [An approved break and its file were missing from a package](bugs/another-registers-break-left-the-package.md) | Fixed |  | `a_run_in_another_register_loses_no_break_and_whoever_it_affects_is_told` |
+| [Nobody was told that a sign-off or a run missed the package](bugs/sign-off-missed-the-package-silently.md) | Fixed |  | `a_run_in_another_register_loses_no_break_and_whoever_it_affects_is_told` |
+| [A lost file of one register made another's superseded break approved again](bugs/lost-register-revived-a-superseded-break.md) | Fixed |  | `a_lost_run_of_another_register_stops_the_listings_of_its_period` |
+| [A new package rested on disputed blocks](bugs/package-signed-disputed-blocks.md) | Fixed |  | `nothing_that_rests_on_disputed_blocks_is_approved_or_packaged` |
+| [The rounding of transactions left no trace in a register or a package](bugs/saved-run-lost-its-rounding.md) | Fixed |  | `the_rounding_of_transactions_is_warned_of_and_is_a_break_once_it_reaches_the_threshold` |
+| [A package said that right books do not agree](bugs/right-books-were-said-not-to-agree.md) | Fixed |  | `a_package_warns_of_its_own_funds_only_and_of_each_that_nothing_has_compared` |
+| [A fund whose books were never compared had no warning](bugs/uncompared-fund-had-no-warning.md) | Fixed |  | `a_package_warns_of_its_own_funds_only_and_of_each_that_nothing_has_compared` |
+| [A certificate of another sheet passed for one of the saved books](bugs/another-sheet-passed-for-the-saved-books.md) | Fixed |  | `a_certificate_that_read_the_saved_file_in_another_way_is_warned_of` |
+| [One client's package and listings named other clients](bugs/package-named-other-clients.md) | Fixed |  | `nothing_that_was_typed_for_one_client_reaches_anothers_analyst_or_package` |
+| [A token's symbol could reorder a package's page](bugs/page-kept-reordering-marks.md) | Fixed |  | `no_text_can_reorder_a_page` |
+
+### The console
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [A double click approved a break unread](bugs/double-click-approves-a-break.md) | Fixed | [Design](one-control-for-changes.md) | `a break is explained and approved only after a question that quotes the explanation` |
+| [A double click on Try again closed a period](bugs/double-click-closes-a-period.md) | Fixed | [Design](one-control-for-changes.md) | `the question that follows Try again closes nothing by itself` |
+| [The console saved runs that nobody meant to save](bugs/reconcile-saves-a-run-unasked.md) | Fixed | [Design](one-control-for-changes.md) | `a run is saved by its own question, once, and never by Reconcile or Enter` |
+| [A period was closed on lists that changed after its question](bugs/close-takes-newer-lists.md) | Fixed | [Design](one-control-for-changes.md) | `a period is closed on no lists but those that its question named` |
+| [The sign-off form dropped a note, or replaced an approval on Enter](bugs/sign-off-drops-input.md) | Fixed | [Design](one-control-for-changes.md) | `Enter replaces no approved explanation, and a note outlasts a conflict` |
+| [The console left out what the command line says of runs, breaks and packages](bugs/console-omits-warnings-of-breaks.md) | Fixed |  | `a run that takes another register's place says so, as do that register and its break` |
+| [Some of the console's refusals had no way on](bugs/console-dead-ends.md) | Fixed |  | `a corrected table of one's own can be chosen again` |
+| [The console had wrong words and hidden columns](bugs/console-small-faults.md) | Fixed |  | `refusals name the screen's controls` |
+
+### SQL and warnings
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [A period that was cut at `at` was called final](bugs/period-cut-at-the-bound-is-final.md) | Fixed | [Design](limits-against-the-bound.md) | `a_limit_past_the_bound_is_refused_unless_the_figures_so_far_are_asked_for` |
+| [A final answer changed through a renamed mark](bugs/renamed-mark-is-final.md) | Fixed |  | `a_mark_is_known_by_its_call_and_not_by_its_name` |
+| [A fund that was granted during a transaction was answered under the old digest](bugs/fund-granted-in-a-transaction.md) | Fixed |  | `a_fund_that_is_granted_during_a_transaction_waits_for_the_next` |
+| [The console's SQL frame and its export named different blocks](bugs/sql-frame-and-export-name-other-blocks.md) | Fixed |  | `balances_and_movements_are_final_at_a_stated_end` |
+| [SQL had no warning of unexplained events](bugs/sql-drops-warnings.md) | Fixed | [Design](warnings-of-a-query.md) | `sql_has_the_warnings_of_the_same_question_in_every_format_and_at_every_later_bound` |
+| [A query's warning depended on how far it had read ahead](bugs/sql-warning-comes-and-goes.md) | Fixed | [Design](warnings-of-a-query.md) | `a_query_has_the_warnings_of_its_calls_however_few_of_their_rows_it_takes` |
+| [A CSV export lacked a warning that JSON had](bugs/csv-export-lacks-a-late-warning.md) | Fixed | [Design](warnings-of-a-query.md) | `a_long_file_of_movements_has_its_warnings_beside_its_last_row` |
+| [A reconciliation signed the marks of another block](bugs/sheet-kept-with-other-marks.md) | Fixed | [Design](keys-of-caches.md) | `a_reconciliation_has_its_own_blocks_marks_whatever_its_node_was_asked_before` |
+| [`--every` dropped a token's later warning](bugs/every-drops-a-later-mark.md) | Fixed |  | `intervals_and_pages_lose_no_warning` |
+| [Balances by wallet dropped an item's warning](bugs/by-wallet-drops-an-items-warning.md) | Fixed |  | `intervals_and_pages_lose_no_warning` |
+| [The console's first page hid the warnings of later pages](bugs/first-page-hides-later-warnings.md) | Fixed |  | `intervals_and_pages_lose_no_warning` |
+| [An ABI took the table `breaks`](bugs/abi-takes-the-table-breaks.md) | Fixed |  | `a_new_event_takes_the_name_of_no_built_in_table_and_a_stored_one_keeps_its_own` |
+| [`COPY` sent control characters as they were](bugs/copy-sends-control-characters.md) | Fixed |  | `copy_writes_no_character_that_drives_a_terminal_or_reorders_text` |
+| [PostgreSQL refused a user's name in another letter case](bugs/postgres-name-in-another-case.md) | Fixed |  | `a_users_name_may_be_in_any_letter_case` |
+| [A number in an aggregate's order sorted by a column](bugs/constant-sorts-an-aggregate.md) | Fixed | | `a_number_in_an_aggregates_order_is_a_constant` |
+| [A provisional transaction outlived a fork](bugs/transaction-outlives-a-fork.md) | Fixed | | `a_provisional_transaction_ends_once_a_fork_has_replaced_its_block` |
+| [A final answer gained warnings if a block and a date both limited it](bugs/block-or-date-gives-no-end.md) | Fixed | [Design](warnings-of-a-query.md) | `a_query_has_the_warnings_of_its_calls_however_few_of_their_rows_it_takes` |
+| [A filter on `as_of` was cut at the bound, and called final](bugs/filter-on-as-of-is-cut.md) | Fixed | | `a_filter_on_an_intervals_name_needs_a_call_that_names_its_end` |
+
+### Books and holdings
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [A fund's sum hid a wallet's negative balance](bugs/sum-hides-a-negative-wallet.md) | Fixed | [Design](wallets-below-zero.md) | `a_funds_sum_hides_no_wallets_negative_balance` |
+| [Rows of zero turned an invented holding into rounding](bugs/rows-of-zero-hide-a-holding.md) | Fixed | | `no_row_of_a_sum_loosens_the_rounding_of_another` |
+| [A price's date and its heading's currency went unread](bugs/price-date-and-currency-unread.md) | Fixed | | `a_price_of_another_day_is_refused_until_its_date_is_ignored` |
+| [A rounded receipt that recurs, booked in two rows, got false breaks](bugs/rounded-splits-get-false-breaks.md) | Fixed | | `a_rounded_receipt_that_recurs_is_matched_with_its_parts_on_every_day` |
+| [Books that gave a listed token another symbol agreed](bugs/wrong-symbol-agrees.md) | Fixed | | `a_symbol_beside_a_listed_address_is_that_of_the_list` |
+| [Dates with a time of midnight got false breaks](bugs/midnight-dates-get-false-breaks.md) | Fixed | | `a_date_stands_for_all_the_moments_that_it_could_mean` |
+| [A fund whose wallets were all left empty got no warning](bugs/empty-wallets-get-no-warning.md) | Fixed | | `a_column_of_wallets_that_a_fund_leaves_empty_is_warned_of` |
+| [Rows that were left out decided how the others were read](bugs/rows-left-out-settle-the-notation.md) | Fixed | | `the_rows_of_a_fund_that_is_not_asked_about_decide_nothing` |
+| [Subtotals with no exact label were summed with their rows](bugs/subtotal-is-summed-with-its-rows.md) | Fixed for those below their rows | | `a_row_that_is_the_sum_of_those_just_above_it_needs_the_users_choice` |
+| [A conditional format scaled an amount unnoticed](bugs/conditional-format-scales-unnoticed.md) | Fixed | | `a_conditional_format_that_scales_an_amount_is_refused_until_it_is_named` |
+| [The other sheets of a workbook of prices](bugs/other-sheets-of-prices.md) | Fixed | | `all_text_on_the_other_sheets_of_prices_must_be_named` |
+| [Guarded codes lost their zeros](bugs/guarded-codes-lose-their-zeros.md) | Fixed | | `a_column_has_the_type_that_its_values_show_and_every_digit` |
+| [A comma in a heading split a table of semicolons](bugs/comma-in-a-heading-splits-a-table.md) | Fixed | | `a_comma_in_a_heading_is_no_delimiter_where_the_rows_show_another` |
+
+### Rights, disputes, the ledger and disks
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [One person explained and approved the same break](bugs/one-person-approved-their-own-explanation.md) | Fixed. An admin who makes two tokens gets no warning | [Design](who-a-person-is.md) | `a_package_says_if_one_of_a_sign_offs_two_people_made_the_others_token`, `one-person.test.js` |
+| [`sign-in end` left a token working](bugs/sign-out-goes-by-name.md) | Fixed | [Design](who-a-person-is.md) | `a_sign_out_reaches_a_person_under_every_name` |
+| [A sign-out did not hold through a change of provider](bugs/sign-out-under-another-audience.md) (K237) | Fixed | | `sign-in.test.js` |
+| [A removed user went on downloading](bugs/removed-user-keeps-downloading.md) | Fixed | | `a_removed_admin_gets_no_more_of_a_reply_that_has_begun` |
+| [A revocation undid another admin's change](bugs/revocation-undoes-a-waiting-change.md) (K211) | Fixed | | `a_change_is_not_acknowledged_if_a_revocation_that_could_not_see_it_replaces_it` |
+| [A signer's other history made no dispute](bugs/signers-other-history-goes-unseen.md) | Fixed | | `a_signers_other_history_is_a_dispute_though_it_is_shorter_or_no_endpoint_is_up` |
+| [A full disk cut the list of breaks](bugs/full-disk-cuts-a-list-silently.md) | Fixed | | `a_full_disk_is_an_error_whatever_a_check_has_found_and_a_closed_pipe_is_none` |
+| [Mirrors waited for each other in a ring](bugs/mirrors-wait-in-a-ring.md) (K246, K247) | Fixed on one machine. Not yet run on many | [Design](relay-tickets.md) | `in_no_order_of_referrals_do_mirrors_wait_for_each_other` |
+| [A node that was behind could be sent whole states for ever](bugs/slow-snapshot-is-sent-for-ever.md) | Fixed | | `a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests` |
+| [A slow disk's reads left their queue](bugs/slow-disk-leaves-its-queue.md) (K258) | Fixed | | `a_slow_device_keeps_its_queue_and_is_given_only_a_few_reads_at_once` |
+| [A demo's node died at once on SIGTERM](bugs/demo-node-dies-on-sigterm.md) | Fixed | | `the_demo_certifies_its_chain_and_resumes` |
+| [A test of merges failed by chance](bugs/sixteen-runs-rest-as-five.md) (K275) | The test was wrong, and is replaced | | `runs_that_are_all_there_when_merging_begins_become_one` |
+| [A test's probe could have its own upload refused](bugs/probe-can-refuse-the-upload.md) (K279) | That race is closed. No cause is proved | | `no_route_makes_more_of_a_body_than_its_sender_may_hold` |
+
+### Memory and turns
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [Ten lines of a statement took more memory than the node had](bugs/swept-wallet-statement-outgrows-the-node.md) | Fixed | [Owners and memory](owners-and-memory.md) | `what_a_swept_wallet_carries_in_a_period_takes_two_postings_for_each_asset` |
+| [One large fund ended the workers again and again](bugs/large-fund-ends-every-worker.md) | Fixed | [Owners and memory](owners-and-memory.md) | `a_large_job_waits_for_the_memory_that_other_jobs_hold` |
+| [One analyst's abandoned questions made others' large funds `not_ready`](bugs/abandoned-sums-starve-other-funds.md) | Fixed | [Owners and memory](owners-and-memory.md) | `the_sums_that_one_user_has_abandoned_cost_another_no_answer` |
+| [A flood of requests for the list of funds starved every question](bugs/fund-lists-starve-every-question.md) | Fixed | [Owners and memory](owners-and-memory.md) | `a_flood_of_lists_is_refused_and_leaves_the_others_their_answers` |
+| [Legs were read before any memory was reserved for them](bugs/legs-were-read-before-memory-was-reserved.md) | Fixed | [Owners and memory](owners-and-memory.md) | `a_scan_that_finds_too_many_legs_is_given_up_once_and_fewer_blocks_are_read` |
+| [A panic in a merge would have ended the worker](bugs/panic-in-a-merge-ends-the-worker.md) | Fixed | | `a_panic_in_a_job_reaches_its_task_and_spares_the_process` |
+
+### Found since, or left open
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
+| [One hung disk and one restart stop the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Open. No fix has been tried | | `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum` |
+| [A voter with the best log that cannot found blocks a start](bugs/best-voter-blocks-every-start.md) | Open. No fix has been tried | | `known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found` |
+| [One hung disk fills the other stores](bugs/hung-disk-fills-the-other-stores.md) | Open. No fix has been tried | | `known_issue_one_nodes_old_view_keeps_every_store_from_deleting` |
+| [A leader that loses its large packets stays](bugs/leader-that-loses-large-packets-stays.md) | Open. No fix has been tried | | None |
+| [A leader that cannot write the record stays](bugs/leader-that-cannot-record-stays.md) | Open. No fix has been tried | | `known_issue_a_leader_that_is_cut_from_a_distant_archive_stays` |
+| [One block with slow receipts stops W](bugs/slow-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_prompt_polls_take_back_the_time_that_slow_receipts_need` |
+| [A block with over 256 MiB of receipts stops W](bugs/large-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_a_block_with_over_256_mib_of_receipts_is_called_malformed` |
+| [Large blocks after quiet ones end a replay](bugs/sudden-large-blocks-end-a-replay.md) | Open. No fix has been tried | | `known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill` |
+| A limit on the rate leaves most of it unused | Open | | `known_issue_calls_that_were_booked_while_refused_hold_up_all_later_ones` |
+| A long quota has a large block begun again and again | Open | | `known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched` |
+| A head that is slightly behind is taken for a fork | Open | | `known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork` |
+| Full stores refuse every larger fund | Open | | `known_issue_sums_that_cannot_be_stored_are_waited_for_again_and_again` |
+| A new ABI waits for the source | Open | | `known_issue_no_sums_are_planned_while_a_range_waits_for_the_source` |
+| A hung first worker stops the close of periods | Open | | `known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing` |
+| A node that is cut from the bucket holds up all sign-offs | Open | | None |
+| A standby with the only folder founds no cluster | Open | | `known_issue_a_standby_with_the_only_folder_founds_no_cluster` |
+| With slow syncs, idle nodes refuse most questions | Open | | `known_issue_questions_that_only_wait_for_slow_syncs_are_refused_as_costly` |
+| [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
+| A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
+| A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
+| `check` fails for good once the archive is lost past the log's share | Open | | `known_issue_a_check_fails_for_good_once_the_archive_is_lost_past_the_share` |
+| A hung disk stops its whole node | Open | | None |
+| A node that is cut from the bucket holds up new ABIs | Open | | None |
+| Small attachments overrun a small cache | Open | | None |
+| K248: restarted members work on an outdated state | Open | | None |
+| K265: a restore of 11 billion events serves badly for minutes | Open | | None |
 
 ## Against 0.6.0
 
