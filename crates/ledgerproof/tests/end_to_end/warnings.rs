@@ -45,7 +45,9 @@ async fn marked() -> Result<World> {
     ];
     let turn = Turn::take().await?;
     turn.site.write("logs.jsonl", &logs.concat())?;
-    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    let world =
+        World::in_turn(turn, &format!("{SMALL_CHAIN}history_days = 365\nextra_events = \"logs.jsonl\""), THREE_NODES)
+            .await?;
     world.cluster.start()?;
     world.cluster.certified(world.chain.history_end()).await?;
     let crowd = String::from_iter((0..CROWD).map(|nth| format!("Ash,{},0,\n", in_crowd(nth))));
@@ -108,6 +110,7 @@ async fn intervals_and_pages_lose_no_warning() -> Result<()> {
         let (whole, by_month) = (format!("{kind} Oak --at 1279"), format!("{kind} Oak --at 1279 --every month"));
         let [whole, by_month] = [ask(&world, &whole)?, ask(&world, &by_month)?];
         assert_eq!([&whole["unexplained"]["tokens"], &whole["undecoded"]["tokens"]], [1, 1]);
+        assert!(by_month["intervals"].as_array().is_some_and(|all| all.len() >= 12), "the marks come months apart");
         if by_month["unexplained"] != whole["unexplained"] || by_month["undecoded"] != whole["undecoded"] {
             faults.push(format!("{kind} by month: {}", by_month["warnings"]));
         }
