@@ -1,7 +1,7 @@
 //! The conditions that a block or a time may stand in, and those that close its table.
 
 use super::origins::{Axis, Form, Origin, Position, Value, picked};
-use super::{End, Scope, Walk, reach::Reach};
+use super::{Scope, Walk, ends::Latest, reach::Reach};
 use crate::QueryError;
 use crate::lower::{exactness::is_comparison, times::text_of};
 use datafusion::common::{Result, ScalarValue};
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct Limits {
     pub required: BTreeSet<usize>,
     /// The condition holds for none of their rows past the watermark, nor past this end.
-    pub closed: BTreeMap<usize, End>,
+    pub closed: BTreeMap<usize, Latest>,
     /// It holds only where the first scan's block is the second's.
     pub joined: BTreeSet<(usize, usize)>,
     /// Some part of it sets a lower limit on these.
@@ -24,7 +24,7 @@ pub(super) struct Limits {
 impl Limits {
     fn and(mut self, other: Self) -> Self {
         for (scan, end) in other.closed {
-            self.closed.entry(scan).or_insert(end).lower_to(end);
+            self.closed.entry(scan).and_modify(|known| known.lower_to(&end)).or_insert(end);
         }
         self.joined.extend(other.joined);
         self.started.extend(other.started);
@@ -34,7 +34,7 @@ impl Limits {
     }
 
     fn or(self, other: Self) -> Self {
-        let in_both = |(scan, end): (usize, End)| Some((scan, end.later(*other.closed.get(&scan)?)));
+        let in_both = |(scan, end): (usize, Latest)| Some((scan, end.later(other.closed.get(&scan)?)));
         Self {
             required: &self.required | &other.required,
             closed: self.closed.into_iter().filter_map(in_both).collect(),
@@ -191,7 +191,7 @@ impl Walk<'_> {
                     }
                 }
                 if position.is_of_row && !keeps_null && ends.len() == limit.len() {
-                    limits.closed.extend(ends.into_iter().reduce(End::later).map(|end| (scan, end)));
+                    limits.closed.extend((!ends.is_empty()).then(|| (scan, Latest::of(ends))));
                 }
             }
         }

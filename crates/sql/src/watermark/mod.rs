@@ -30,7 +30,8 @@ use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, utils
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan, TableSource};
-use origins::{Axis, Origin, Position, Value, changed, padded, picked};
+use ends::Latest;
+use origins::{Axis, Form, Origin, Position, Value, changed, padded, picked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc};
 
@@ -131,7 +132,7 @@ struct Walk<'a> {
     scans: Vec<Scan>,
     /// The scans that must be closed.
     required: BTreeSet<usize>,
-    closed: BTreeMap<usize, End>,
+    closed: BTreeMap<usize, Latest>,
     /// The end that each call names, if it names one. No condition on its rows fixes balances or a statement. Nor does
     /// one fix the marks of movements, so a call for those with no end counts here once a mark is read.
     calls: Vec<Option<End>>,
@@ -281,7 +282,7 @@ impl<'a> Walk<'a> {
             endless: is_endless.then(|| scan.source.clone()),
             awaits_alias: is_index,
         }));
-        self.closed.extend(of_chain.zip(call.flatten()));
+        self.closed.extend(of_chain.zip(call.flatten().map(|end| Latest::of([end]))));
         let column = |name: &str, is_time| match (of_chain, table, name) {
             (Some(_), _, "block") => Position::of(of_chain, Axis::Block),
             (Some(scan), ..) if is_endless && MARKS.contains(&name) => Origin::Mark(scan),
@@ -291,7 +292,12 @@ impl<'a> Walk<'a> {
             }
             _ => Origin::Other,
         };
-        Ok(fields.iter().map(|field| vec![column(field.name(), field.data_type().is_temporal())]).collect())
+        let value = |name: &str, is_time| match name {
+            // It names an interval's end as text, so a filter on it may reach past the call's.
+            "as_of" if is_index => changed(vec![Position::of(of_chain, Axis::Time)], |it| it.form = Form::Label),
+            _ => vec![column(name, is_time)],
+        };
+        Ok(fields.iter().map(|field| value(field.name(), field.data_type().is_temporal())).collect())
     }
 
     /// Notes the marks in `value` as read. Beneath the query's alias for a call, the planner only passes them on.
@@ -393,7 +399,7 @@ impl<'a> Walk<'a> {
         self.is_cut |= limits.started.iter().any(|scan| !filtered.contains(scan));
         self.started.extend(limits.started);
         for (scan, end) in limits.closed.into_iter().filter(|(scan, _)| filtered.contains(scan)) {
-            self.closed.entry(scan).or_insert(end).lower_to(end);
+            self.closed.entry(scan).and_modify(|known| known.lower_to(&end)).or_insert(end);
         }
         self.joined.extend(limits.joined.into_iter().filter(|(scan, _)| filtered.contains(scan)));
     }

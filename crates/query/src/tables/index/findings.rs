@@ -74,8 +74,8 @@ impl Findings {
             call.findings.set(Arc::downgrade(&findings)).ok();
             let is_it = |other: Call| Arc::ptr_eq(&other.findings, &call.findings);
             let ends = limited.iter().filter(|(source, _)| call_of(source).is_some_and(is_it));
-            let end = ends.map(|&(_, end)| end).reduce(End::later).unwrap_or(End::NONE);
-            let jobs = findings.ending_at(call.jobs().await?, end).await?;
+            let ends = Vec::from_iter(ends.map(|&(_, end)| end));
+            let jobs = findings.ending_at(call.jobs().await?, ends).await?;
             let unread = &mut findings.tally.lock().unread;
             for job in jobs {
                 let (_, most) = unread.entry(job.key()).or_insert((job, rows));
@@ -85,13 +85,15 @@ impl Findings {
         Ok(Some(findings))
     }
 
-    /// The lists as far as a limit leaves them, so that no later block adds a warning to a final answer.
-    async fn ending_at(&self, mut jobs: Vec<Job>, end: End) -> Result<Vec<Job>, QueryError> {
-        if end == End::NONE {
+    /// The lists as far as the latest of `ends` leaves them, so that no later block adds a warning to a final answer.
+    async fn ending_at(&self, mut jobs: Vec<Job>, ends: Vec<End>) -> Result<Vec<Job>, QueryError> {
+        if ends.is_empty() || ends.contains(&End::NONE) {
             return Ok(jobs);
         }
-        let snapshot = &self.index.snapshot;
-        let blocks = blocks_within(&snapshot.view, &*snapshot.store, snapshot.bound()?.block, end).await?;
+        let (snapshot, mut blocks) = (&self.index.snapshot, 0);
+        for end in ends {
+            blocks = blocks.max(blocks_within(&snapshot.view, &*snapshot.store, snapshot.bound()?.block, end).await?);
+        }
         let bound = self.index.bound_at(Some(At::Block(blocks.saturating_sub(1)))).await?;
         jobs.retain(|job| matches!(job.list, List::Movements { from_block } if from_block < blocks));
         jobs.iter_mut().filter(|job| job.bound.block > bound.block).for_each(|job| job.bound = bound.clone());

@@ -110,3 +110,19 @@ async fn a_mark_is_known_by_its_call_and_not_by_its_name() {
         assert_eq!(cluster.ask(&sql, Ask::default()).await.unwrap()["final"], is_final, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_filter_on_an_intervals_name_needs_a_call_that_names_its_end() {
+    let cluster = Cluster::empty(None, |config| config.holdings = Some(Arc::new(NoRows))).await.filled().await;
+    for (end, rest, ask, wanted) in [
+        ("null", "where as_of < '2026-01-01'", at(300), Err("past_watermark")),
+        ("null", "where as_of < '2026-01-01'", Ask { so_far: true, ..at(300) }, Ok(false)),
+        ("300", "where as_of < '2026-01-01'", at(300), Ok(true)),
+        ("null", "group by left(as_of, 7), as_of order by as_of", at(300), Ok(true)),
+    ] {
+        let sql = format!("select as_of from statement('alpha', 10, {end}, 'every day') {rest}");
+        let answer =
+            cluster.engine().sql(ledger::Ledger::view(&*cluster.ledger), &sql, ask, &user(None), Vec::new()).await;
+        assert_eq!(answer.map(|it| it.bound.is_final).map_err(|error| error.code()), wanted, "{sql}");
+    }
+}

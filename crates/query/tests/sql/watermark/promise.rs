@@ -102,7 +102,7 @@ const TABLES: [&str; 8] = [
     "(select block, timestamptz '2025-12-21' as t, amount as x, undecoded as mark from fund_balances({F}, {B}, {B}))",
     "(select 1 as block, timestamptz '2025-12-21' as t, closing as x, unexplained as mark from statement({F}, 10, {B}))",
 ];
-const LIMITS: [&str; 9] = [
+const LIMITS: [&str; 10] = [
     "block <= {B}",
     "block <= {B}",
     "block between 50 and {B}",
@@ -111,6 +111,7 @@ const LIMITS: [&str; 9] = [
     "t::date = '2025-12-{D}'",
     "block <= {B} and mark",
     "(block <= {B} or x = 5)",
+    "(block <= {B} or t < '2025-12-{D}')",
     "true",
 ];
 
@@ -201,6 +202,12 @@ async fn a_query_has_the_warnings_of_its_calls_however_few_of_their_rows_it_take
         ("select 1 from movements(null, 0, 400) limit 1", &[8, 6, 1, 1]),
         ("select 1 from movements(null, 0, 400) where fund = 'beta'", &[4, 3, 1, 1]),
         ("select 1 from movements('alpha') where block <= 140", &[1]),
+        ("select 1 from movements('alpha') where block <= 140 or block_time < '2025-12-23'", &[1]),
+        (
+            "with m as (select block, block_time from movements('alpha')) \
+             select 1 from m where block <= 140 union all select 1 from m where block_time < '2025-12-23'",
+            &[1],
+        ),
         // These are pages.
         ("select 1 from movements('alpha', 0, 400) limit 1", &[3, 1]),
         ("select 1 from movements('alpha', 0, 400) limit 1 offset 40", &[2, 3, 1, 1]),
