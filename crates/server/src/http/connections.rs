@@ -150,9 +150,11 @@ pub async fn serve(
         let (open, service, tls, serving) = (open.clone(), service.clone(), tls.clone(), serving.clone());
         #[expect(clippy::disallowed_methods, reason = "it is the connection, whose number is limited")]
         tokio::spawn(async move {
+            // A request that has arrived is read before an eviction is heeded.
             tokio::select! {
+                biased;
                 _ = attend(socket, tls, service, connection.clone(), serving) => {}
-                () = connection.evicted.notified() => {}
+                () = until_evicted(&open, number, &connection) => {}
                 () = connection.expire() => {}
             }
             open.lock().remove(&number);
@@ -160,27 +162,43 @@ pub async fn serve(
     }
 }
 
+/// A connection on which a user's request has begun since it was chosen takes its place again.
+async fn until_evicted(open: &Mutex<HashMap<u64, Arc<Connection>>>, number: u64, connection: &Arc<Connection>) {
+    loop {
+        connection.evicted.notified().await;
+        if connection.activity.lock().requests == 0 {
+            return;
+        }
+        open.lock().insert(number, connection.clone());
+    }
+}
+
 /// Closes idle connections if need be, and returns whether there is room.
 ///
-/// While there are strangers' that are not new, or those of a user who crowds the node, it closes no others.
-/// Strangers' go first, and the longest idle first.
+/// While a user who crowds the node has any, it closes no others: a stranger may be a user whose first request is late.
+/// Next come strangers' that are not new, and only then the rest. The longest idle go first.
 fn make_room(open: &mut HashMap<u64, Arc<Connection>>, most: usize) -> bool {
-    if open.len() >= most {
+    while open.len() >= most {
         let mut idle = Vec::from_iter(open.iter().map(|(&number, it)| (it.activity.lock().clone(), number)));
         let mut held = HashMap::<Arc<str>, usize>::new();
         idle.iter().filter_map(|(it, _)| it.user.clone()).for_each(|user| *held.entry(user).or_default() += 1);
         idle.retain(|(activity, _)| activity.requests == 0);
+        if idle.is_empty() {
+            return false;
+        }
         let is_new = |activity: &Activity| activity.last.elapsed() < NEW_TIME;
         let crowds = |activity: &Activity| activity.user.as_ref().is_some_and(|user| held[user] > most / CROWDING_PART);
-        let is_spare = |activity: &Activity| crowds(activity) || activity.user.is_none() && !is_new(activity);
-        if idle.iter().any(|(activity, _)| is_spare(activity)) {
-            idle.retain(|(activity, _)| is_spare(activity));
+        let is_silent = |activity: &Activity| activity.user.is_none() && !is_new(activity);
+        if idle.iter().any(|(activity, _)| crowds(activity)) {
+            idle.retain(|(activity, _)| crowds(activity));
+        } else if idle.iter().any(|(activity, _)| is_silent(activity)) {
+            idle.retain(|(activity, _)| is_silent(activity));
         }
         idle.sort_by_cached_key(|(activity, _)| (is_new(activity), activity.user.is_some(), activity.last));
         let evicted = idle.iter().take(most.div_ceil(EVICTED_PART)).filter_map(|(_, number)| open.remove(number));
         evicted.for_each(|connection| connection.evicted.notify_one());
     }
-    open.len() < most
+    true
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -227,6 +245,7 @@ async fn converse(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
 
     /// The connections that are left once room is made among these, which are given from the longest idle on.
     async fn left(users: &[Option<&str>], pause: Duration) -> Vec<u64> {
@@ -246,7 +265,21 @@ mod tests {
         let (ann, bob, hog, moment) = (Some("ann"), Some("bob"), Some("hog"), Duration::from_millis(1));
         assert_eq!(left(&[ann, hog, hog, None], moment).await, [0, 2, 3]);
         assert_eq!(left(&[ann, hog, hog, bob], NEW_TIME).await, [0, 2, 3]);
-        assert_eq!(left(&[ann, hog, hog, None], NEW_TIME).await, [0, 1, 2]);
+        assert_eq!(left(&[ann, hog, hog, None], NEW_TIME).await, [0, 2, 3]);
+        assert_eq!(left(&[ann, bob, hog, None], NEW_TIME).await, [0, 1, 2]);
         assert_eq!(left(&[ann, bob, hog, None], NEW_TIME / 2).await, [1, 2, 3]);
+    }
+
+    #[tokio::test]
+    async fn a_connection_whose_request_begins_as_it_is_evicted_stays() {
+        let connection = Connection::new();
+        let open = Mutex::new(HashMap::from([(0, connection.clone())]));
+        assert!(make_room(&mut open.lock(), 1));
+        let request = connection.use_for_user("ann");
+        assert_eq!(until_evicted(&open, 0, &connection).now_or_never(), None);
+        assert!(!make_room(&mut open.lock(), 1));
+        drop(request);
+        assert!(make_room(&mut open.lock(), 1));
+        assert_eq!(until_evicted(&open, 0, &connection).now_or_never(), Some(()));
     }
 }
