@@ -383,6 +383,15 @@ mod tests {
         assert!(join_all((0..1200).map(one)).await.into_iter().all(|answered| answered));
     }
 
+    /// A question keeps its turn while its entry in the query log is synced.
+    #[tokio::test(start_paused = true)]
+    async fn known_issue_questions_that_only_wait_for_slow_syncs_are_refused_as_costly() {
+        let (turns, cores) = (Turns::new("questions", Limits { least: 16, most: 256, ..LIMITS }), Semaphore::new(1000));
+        let replies = ask(&turns, &cores, "ann", 33, 2000).await;
+        let answers = replies.iter().filter(|(answered, _)| *answered).count();
+        assert!(answers < replies.len() / 2, "{answers} of {}", replies.len());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn arrivals_fill_a_standing_queue_before_they_wait_in_it() {
         let turns = Turns::new("questions", Limits { least: 1, most: 1, ..LIMITS });

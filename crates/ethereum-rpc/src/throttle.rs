@@ -150,4 +150,28 @@ mod tests {
         }
         assert!((2..5).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn known_issue_prompt_polls_take_back_the_time_that_slow_receipts_need() {
+        let mut throttle = Throttle::new();
+        for _attempt in 0..10 {
+            assert_eq!(throttle.silence(), SILENCE);
+            throttle.note_silence(SILENCE, 1);
+            assert_eq!(throttle.silence(), 2 * SILENCE);
+            (0..7).for_each(|_poll| throttle.note_answer(Instant::now()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn known_issue_calls_that_were_booked_while_refused_hold_up_all_later_ones() {
+        let (mut throttle, patience) = (Throttle::new(), Duration::from_secs(60));
+        while throttle.spacing < MOST_SPACING {
+            throttle.note_too_fast(Instant::now());
+        }
+        (0..8).for_each(|_caller| _ = throttle.reserve(1, patience));
+        while throttle.spacing >= FIRST_SPACING {
+            throttle.note_answer(Instant::now());
+        }
+        assert_eq!((throttle.reserve(1, patience).unwrap().1 - Instant::now()).as_secs(), 8);
+    }
 }

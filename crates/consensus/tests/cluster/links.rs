@@ -73,3 +73,16 @@ fn a_leader_that_alone_cannot_reach_the_archive_hands_over() {
         cluster.assert_holds(leader, &[mark]);
     }
 }
+
+#[test]
+fn known_issue_a_leader_that_is_cut_from_a_distant_archive_stays() {
+    let cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    // A starved machine may cause an election, and then the next leader is tried.
+    eventually("a leader that records nothing and stays", || {
+        let leader = cluster.leader();
+        let fault = |n| if n == leader { Fault::Gone } else { Fault::Slow(Duration::from_millis(600)) };
+        (0..3).for_each(|n| cluster.archive_of(n).set(fault(n)));
+        (cluster.try_write(leader).is_none() && cluster.leader() == leader).then_some(())
+    });
+}

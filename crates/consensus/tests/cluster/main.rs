@@ -13,5 +13,6 @@ mod rejoining;
 mod replication;
 mod restarts;
 mod rig;
+mod standstills;
 mod twins;
 mod zones;

@@ -1,9 +1,10 @@
-//! Replies whose parts would take far more memory than their text.
+//! Replies whose parts would take far more memory than their text, and replies that are too large.
 
-use crate::{endpoint, serve};
+use crate::{answer, endpoint, serve};
+use alloy_consensus::Header;
 use axum::{Json, response::IntoResponse};
 use corvid::{Network, Span};
-use ethereum_rpc::{Client, Error};
+use ethereum_rpc::{Client, Error, Url};
 use serde_json::{Value, json};
 
 fn many(item: Value) -> Value {
@@ -37,4 +38,43 @@ async fn no_list_in_a_block_is_kept_if_its_items_are_empty() {
         Client::new(url).blocks(Span::single(1), Network::of(1)).await.err()
     });
     assert_eq!(futures::future::join_all(trials).await, [Some(Error::Malformed); 7]);
+}
+
+/// Block 1 is small. The reply with any other block's receipts has so many `bytes` more.
+async fn with_large_receipts(bytes: usize) -> Url {
+    let (small, receipt) = crate::receipts::block(true.into());
+    let padded = format!(r#"{{"padding":"{}","#, "x".repeat(bytes));
+    let reply = move |call: &Value| {
+        let mut block = small.clone();
+        if call["method"] == "eth_getBlockByNumber" {
+            block["number"] = call["params"][0].clone();
+            block["hash"] = json!(serde_json::from_value::<Header>(block.clone()).unwrap().hash_slow());
+        }
+        let text = answer(call, &|method, _| crate::receipts::result(method, &block, &receipt)).to_string();
+        let is_large = call["method"] != "eth_getBlockByNumber" && call["params"][0] != small["hash"];
+        if is_large { [&padded, &text[1..]].concat() } else { text }
+    };
+    serve(move |request| match request.as_array() {
+        Some(calls) => format!("[{}]", Vec::from_iter(calls.iter().map(&reply)).join(",")).into_response(),
+        None => reply(&request).into_response(),
+    })
+    .await
+}
+
+#[tokio::test]
+async fn known_issue_a_block_with_over_256_mib_of_receipts_is_called_malformed() {
+    let client = Client::new(with_large_receipts(256 << 20).await);
+    assert!(client.blocks(Span::single(1), Network::of(1)).await.is_ok());
+    assert_eq!(client.blocks(Span::single(2), Network::of(1)).await.err(), Some(Error::Malformed));
+}
+
+/// Each attempt of a replay begins its range again, so it reads the quiet blocks again too.
+#[tokio::test]
+async fn known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill() {
+    let (client, network) = (Client::new(with_large_receipts(4200 << 10).await), Network::of(1));
+    assert!(client.blocks(Span::single(2), network).await.is_ok());
+    for _ in 0..6 {
+        client.blocks(Span::single(1), network).await.unwrap();
+    }
+    assert_eq!(client.blocks(Span::new(2, 2 + client.batch_blocks()), network).await.err(), Some(Error::Malformed));
 }

@@ -174,3 +174,26 @@ async fn a_call_that_is_always_refused_is_not_waited_for() {
     assert_eq!(client.call::<u32>("other", json!([])).await, Ok(None));
     assert_eq!(client.call::<u32>("echo", json!([1])).await, Err(Error::Refused(-32000)));
 }
+
+#[tokio::test]
+async fn known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched() {
+    static QUOTA: AtomicU32 = AtomicU32::new(10);
+    let reply = |call: &Value| match QUOTA.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) {
+        Ok(_) => echo(call),
+        Err(_) => refusal(&call["id"], -32005, "rate limit"),
+    };
+    let url = serve(move |request| match request.as_array() {
+        Some(calls) => Json(Value::from_iter(calls.iter().map(reply))).into_response(),
+        None => Json(reply(&request)).into_response(),
+    });
+    let client = Client::new(url.await).with_patience(Duration::from_millis(200));
+    let calls = Vec::from_iter((0..15).map(|nth| ("echo", json!([nth]))));
+    // Two quotas would do.
+    for _ in 0..3 {
+        while QUOTA.load(Relaxed) > 0 {
+            assert_eq!(client.call_all::<u32>(&calls).await, Err(Error::RateLimited));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        QUOTA.store(10, Relaxed);
+    }
+}

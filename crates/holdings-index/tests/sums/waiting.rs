@@ -9,7 +9,7 @@ use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::sums::{Config, lacking};
 use holdings_index::waiting::Seeks;
 use ledger::sums::{Member, SumsChange};
-use ledger::{Command, DecoderVersion, Task, View};
+use ledger::{Command, DecoderVersion, Node, NodeInfo, Roles, Task, View};
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -105,4 +105,51 @@ async fn sums_that_do_not_come_are_waited_for_only_once() {
     let gatherer = gatherer(&trial, Duration::from_millis(200), SEEKS);
     assert!(ask(&trial, &gatherer, &view, "large").await.is_ok());
     assert!(ask(&trial, &gatherer, &view, "large").now_or_never().is_some());
+}
+
+/// The stores take no sums, and the job's lease passes for progress.
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_sums_that_cannot_be_stored_are_waited_for_again_and_again() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    let _held = trial.store.gate.write().await;
+    import(&trial, 64);
+    let (view, gatherer) = (until_under_way(&trial).await, gatherer(&trial, Duration::from_millis(100), SEEKS));
+    for _ in 0..10 {
+        assert!(matches!(ask(&trial, &gatherer, &view, "large").await, Err(HoldingsError::NotReady(_))));
+    }
+}
+
+fn has_sums(trial: &Trial, view: &View) -> bool {
+    lacking(view, trial.fund("large").key, Family::Balances, Span::new(0, 64)).is_empty()
+}
+
+/// A new ABI waits for such sums, and the close of a period waits for the ABI.
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_no_sums_are_planned_while_a_range_waits_for_the_source() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    let next = Span::new(trial.end(), 2 * trial.end());
+    let checkpoints = vec![trial.sim.checkpoint(next.last())];
+    trial.ledger.apply(Command::Settle { checkpoints, cuts: vec![next.end] }).unwrap();
+    import(&trial, 0);
+    trial.until("idle", |view| !view.sums.members.is_empty() && trial.nodes[0].sums.is_idle()).await;
+    assert!(!has_sums(&trial, &trial.view()));
+    trial.store_range(next).await;
+    trial.until("summed", |view| has_sums(&trial, view)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    trial.until_idle().await;
+    let (_listener, address) = net::testing::listener().await;
+    let roles = Roles { ledger: false, worker: true, store: false, query: false };
+    let _hung = trial.ledger.join(NodeInfo { name: "0".into(), address, zone: None, roles });
+    import(&trial, 0);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(trial.view().sums.members.is_empty());
+
+    let Node { info, incarnation, mut health, .. } = trial.view().nodes.get(&"0".into()).unwrap().clone();
+    health.up = false;
+    trial.ledger.apply(Command::SetHealth { node: info.name, incarnation, health }).unwrap();
+    trial.until("summed", |view| has_sums(&trial, view)).await;
 }

@@ -621,3 +621,26 @@ fn a_restore_with_no_record_does_not_end_while_only_an_outdated_endpoint_answers
         assert_eq!(world.state().log.watermark_end(), HISTORY);
     });
 }
+
+#[test]
+fn known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork() {
+    on_virtual_time(async {
+        let (world, starts) = (world(1000), Arc::new(Mutex::new(Vec::new())));
+        let noted = starts.clone();
+        // One request for the newest headers reaches a node that does not have them yet.
+        let proxy = Proxy::new(honest(&world), move |request, reply| {
+            let (Request::Headers { span }, mut starts) = (request, noted.lock()) else { return reply };
+            if span.start > HISTORY + 40 || !starts.is_empty() {
+                starts.push(span.start);
+                if starts.len() == 1 {
+                    return futures::stream::empty().boxed();
+                }
+            }
+            reply
+        });
+        start(&world, &[proxy]);
+        assert!(comes_true(&world, |_| starts.lock().len() > 1).await);
+        let starts = starts.lock();
+        assert!(starts[1] + 10 < starts[0], "{starts:?}");
+    });
+}

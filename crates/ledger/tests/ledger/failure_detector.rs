@@ -248,8 +248,8 @@ fn a_straggler_that_has_the_next_range_too_is_relieved_of_the_one_that_w_waits_f
     assert!(!leader.tasks().contains(&RANGE), "the straggler keeps the range that W waits for");
 }
 
-#[test]
-fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_one() {
+/// Files have been unlisted, and node c keeps a view from before that.
+fn with_an_old_view() -> Leader {
     let mut ledger = Fixture::with_ranges(&[128]);
     ledger.store_next();
     let holder = ledger.acquire(Task::Rewrite(span(0, 128)));
@@ -259,7 +259,20 @@ fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_
             heartbeat.oldest_view = Revision(3);
         }
     };
-    let mut leader = Leader { edit, ..Leader::new(ledger) };
+    Leader { edit, ..Leader::new(ledger) }
+}
+
+/// A collector keeps its view while its disk hangs, and its node's heartbeats go on.
+#[test]
+fn known_issue_one_nodes_old_view_keeps_every_store_from_deleting() {
+    let mut leader = with_an_old_view();
+    leader.pass(3600.0, &NODES);
+    assert!(leader.ledger.state.files.reader_floor < leader.ledger.state.files.last_unlisted);
+}
+
+#[test]
+fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_one() {
+    let mut leader = with_an_old_view();
     leader.pass(60.0, &NODES);
     leader.pass(20.0, &["a", "b"]);
     assert_eq!(leader.ledger.state.files.reader_floor, Revision(3));

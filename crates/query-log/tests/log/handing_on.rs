@@ -93,8 +93,8 @@ async fn the_part_of_a_store_that_stays_down_is_copied_again_until_it_is_back() 
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_stands_in_for_a_down_stores_pushes_no_other_out() -> Result<()> {
+/// The first store is down, and the last has no room for its part. Gives what the last had before, and all the objects.
+async fn with_a_full_store_and_a_down_one() -> Result<(Cluster, BTreeSet<String>, BTreeSet<String>)> {
     let (mut cluster, _, names) = with_history(1 << 30).await?;
     let (before, top) = (cluster.stored(2), cluster.spool(2).with_extension("copies"));
     let own = cluster.second_copies().into_iter().filter(|path| path.starts_with(&top));
@@ -104,6 +104,19 @@ async fn a_copy_that_stands_in_for_a_down_stores_pushes_no_other_out() -> Result
     lose_first_store(&mut cluster).await?;
     eventually("the store with room", async || names.is_subset(&cluster.stored(1))).await;
     assert!(cluster.log(1).check().await.is_clean());
+    Ok((cluster, before, names))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_stands_in_for_a_down_stores_pushes_no_other_out() -> Result<()> {
+    let (cluster, before, _) = with_a_full_store_and_a_down_one().await?;
     assert!(before.is_subset(&cluster.stored(2)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy() -> Result<()> {
+    let (cluster, _, names) = with_a_full_store_and_a_down_one().await?;
+    assert!(!names.is_subset(&cluster.stored(2)));
     Ok(())
 }

@@ -67,3 +67,12 @@ async fn a_client_that_leaves_while_its_entry_is_written_has_had_no_answer() -> 
     assert!(is_shown_as_refused(&cluster, "left").await?);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_a_refusal_that_no_disk_took_dies_with_its_node() -> Result<()> {
+    let mut cluster = with_a_refused("asked").await?;
+    cluster.restart([0], KEEP).await?;
+    let entries = cluster.read(Default::default(), None).await?.0;
+    assert!(entries.iter().any(|entry| entry.request == "asked" && !entry.unfinished && entry.error.is_none()));
+    Ok(())
+}
