@@ -284,14 +284,16 @@ fn without_new_marks(now: &mut Value, then: &mut Value) {
     if !is_new("negative_balances") && !is_new("judges_wallets") {
         return;
     }
-    for file in [now, then] {
+    let [marked_now, marked_then] = [now, then].map(|file| {
         let answers = file["report"]["answer"].as_object_mut().into_iter().flat_map(|it| it.values_mut());
         let lists = answers.filter_map(Value::as_object_mut).flat_map(|answer| answer.values_mut());
         let rows = lists.filter_map(Value::as_array_mut).flatten().filter_map(Value::as_object_mut);
-        rows.for_each(|row| _ = row.remove("negative"));
+        let marked = Vec::from_iter(rows.map(|row| row.remove("negative").is_some()));
         (file["report"]["negative_balances"], file["report"]["rows_hash"]) = (Value::Null, Value::Null);
         (file["report"]["judges_wallets"], file["signature"]) = (Value::Null, Value::Null);
-    }
+        marked
+    });
+    assert!(marked_now.iter().zip(marked_then).all(|(&now, then)| now || !then), "a row has lost its mark");
 }
 
 /// A backup from before the first rotation has the secret that every node had.
