@@ -21,6 +21,8 @@
 An independent test of that fix, run by a model, lost a revocation by the manual's own steps: `sign-in show`, an edit, and `sign-in set`, which took a new revision. The file now begins with a comment that has a digest of the settings that were shown.
 `set` refuses it if they have changed, unless they are what the file says, and names the revision at which it has checked that. A revision in the file would have made two outputs of the same settings differ.
 
+The first form also refused a change whose only difference was its token. The scenario `zones` showed what that does on slow disks: several clients each asked for one user's new token, each retry passed another's waiting change, and none was acknowledged in four minutes. Tokens are now not compared. Clients that blindly repeat different rights for one user can still refuse each other.
+
 Other changes that carry a whole value cannot pass one that waits. A removal of a user, or turning sign-in off, rests on no value that was read.
 
 **Tests.** `a_change_is_not_acknowledged_if_a_revocation_that_could_not_see_it_replaces_it`, and "the settings come with their revision…" in the console's `sign-in.test.js`. Its `one-person.test.js` has the command line's.

@@ -67,10 +67,19 @@ impl Command {
         self.may_give_rights() || matches!(self, Self::RemoveUser(_))
     }
 
-    /// Whether both set one user, or the settings of sign-in, and to different values.
+    /// Whether both set one user's rights, or the settings of sign-in, and to different values.
+    ///
+    /// Tokens are not compared. A new one is meant to end any earlier one, whether or not its sender knew of that.
     fn is_replaced_by(&self, later: &Self) -> bool {
-        let sets_value = matches!(later, Self::PutUser(_) | Self::Sessions(SessionChange::Configure(Some(_))));
-        sets_value && self != later && self.within(later).is_some()
+        match (self, later) {
+            (Self::PutUser(user), Self::PutUser(next)) => {
+                user.name == next.name && (user.role, &user.funds) != (next.role, &next.funds)
+            }
+            (Self::Sessions(SessionChange::Configure(_)), Self::Sessions(SessionChange::Configure(Some(_)))) => {
+                self != later
+            }
+            _ => false,
+        }
     }
 
     /// This command without what `later` takes away, if both are about one user or about sign-in.

@@ -123,6 +123,8 @@ fn a_change_is_not_acknowledged_if_a_revocation_that_could_not_see_it_replaces_i
         (sign_in("ab"), sign_in("b"), sign_in(""), true),
         (ann("first", "ab"), ann("first", "b"), ann("first", ""), true),
         (ann("first", "ab"), ann("first", "bc"), ann("first", "bc"), true),
+        // Or two who each ask for a new token, and ask again if refused, could refuse each other for ever.
+        (ann("first", "ab"), ann("second", "ab"), ann("third", "ab"), true),
     ] {
         let mut ledger = Fixture::with_root();
         ledger.by_root(before).unwrap();
