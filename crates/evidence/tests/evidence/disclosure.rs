@@ -34,7 +34,8 @@ fn the_page_has_every_value_of_the_file_however_long_its_lists() {
             let shown = match name {
                 "kind" => value.replace('_', " "),
                 "rule" => value.replace("non_", "not "),
-                _ => maud::html! { (value) }.into_string(),
+                // A control character is shown by its code.
+                _ => maud::html! { (api::inert(&value)) }.into_string(),
             };
             assert!(page.contains(&shown), "the page lacks {name}: {value}");
         }

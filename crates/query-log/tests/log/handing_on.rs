@@ -95,7 +95,17 @@ async fn the_part_of_a_store_that_stays_down_is_copied_again_until_it_is_back() 
 
 /// The first store is down, and the last has no room for its part. Gives what the last had before, and all the objects.
 async fn with_a_full_store_and_a_down_one() -> Result<(Cluster, BTreeSet<String>, BTreeSet<String>)> {
-    let (mut cluster, _, names) = with_history(1 << 30).await?;
+    let (mut cluster, ..) = with_history(1 << 30).await?;
+    // The stores of an object are drawn, so the last may have nearly all of the first ones.
+    let lacking_bytes = |cluster: &Cluster| -> u64 {
+        let top = cluster.spool(1).with_extension("copies");
+        let size = |name: &String| top.join(&name["query-log/".len()..]).metadata().unwrap().len();
+        cluster.stored(1).difference(&cluster.stored(2)).map(size).sum()
+    };
+    while lacking_bytes(&cluster) < 256 << 10 {
+        cluster.ask_and_archive(&noise(128 << 10)).await?;
+    }
+    let names: BTreeSet<_> = cluster.copy_counts().await?.into_keys().collect();
     let (before, top) = (cluster.stored(2), cluster.spool(2).with_extension("copies"));
     let own = cluster.second_copies().into_iter().filter(|path| path.starts_with(&top));
     let held: u64 = own.map(|path| path.metadata().unwrap().len().next_multiple_of(4 << 10)).sum();

@@ -136,7 +136,7 @@ async fn a_restore_and_a_rehearsal_take_from_the_backup_what_has_rotted_in_the_a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_of_entries_that_has_grown_since_the_backup_loses_only_its_later_entries() -> Result<()> {
     let it = Archived::new(false).await?;
-    let (shown, backup) = (sign_off(&it).await?, it.back_up().await?);
+    let (mut shown, backup) = (sign_off(&it).await?, it.back_up().await?);
     Desk::of_admin(it.dir(), it.admin()).run(0, "breaks explain B-3 --note Later").await?;
     it.world.cluster.kill()?;
     rot(&packs_of_papers(&it).await?.iter().find(|it| it.0 == Paper::Entries(0)).context("the entries")?.1)?;
@@ -145,6 +145,9 @@ async fn a_file_of_entries_that_has_grown_since_the_backup_loses_only_its_later_
     let restored = it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?;
     let (_running, admin) = (it.start(&restored)?, Desk::of_admin(it.dir(), &restored));
     until("the loss to be accepted", || admin.run(0, "breaks give-up")).await?;
+    let warnings = until("the break", || admin.json(0, "breaks show B-1")).await?["warnings"].take();
+    assert!(warnings[0].to_string().contains("The entries 4 to 4 were lost") && warnings[1].is_null(), "{warnings}");
+    shown["warnings"] = warnings;
     assert_kept(&it, &restored, &shown).await?;
     assert_eq!(admin.json(0, "breaks show B-3").await?["state"], "open");
     Ok(())
