@@ -139,7 +139,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A signer's other history made no dispute](bugs/signers-other-history-goes-unseen.md) | Fixed | | `a_signers_other_history_is_a_dispute_though_it_is_shorter_or_no_endpoint_is_up` |
 | [A full disk cut the list of breaks](bugs/full-disk-cuts-a-list-silently.md) | Fixed | | `a_full_disk_is_an_error_whatever_a_check_has_found_and_a_closed_pipe_is_none` |
 | [Mirrors waited for each other in a ring](bugs/mirrors-wait-in-a-ring.md) (K246, K247) | Fixed on one machine. Not yet run on many | [Design](relay-tickets.md) | `in_no_order_of_referrals_do_mirrors_wait_for_each_other` |
-| [A node that was behind could be sent whole states for ever](bugs/slow-snapshot-is-sent-for-ever.md) | Fixed | | `a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests` |
+| [A node that was behind could be sent whole states for ever](bugs/slow-snapshot-is-sent-for-ever.md) | Three causes are fixed. It still happens on very narrow links | | `a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests` |
 | [A slow disk's reads left their queue](bugs/slow-disk-leaves-its-queue.md) (K258) | Fixed | | `a_slow_device_keeps_its_queue_and_is_given_only_a_few_reads_at_once` |
 | [A demo's node died at once on SIGTERM](bugs/demo-node-dies-on-sigterm.md) | Fixed | | `the_demo_certifies_its_chain_and_resumes` |
 | [A test of merges failed by chance](bugs/sixteen-runs-rest-as-five.md) (K275) | The test was wrong, and is replaced | | `runs_that_are_all_there_when_merging_begins_become_one` |
@@ -160,6 +160,23 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| A backup is neither kept nor used for a file of entries that a restore has split | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| After any restore, an older backup gives nothing of a file that has grown | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| `restore` takes an absent query log for an empty one | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| After a restart, `status` vouches for a query log that is only in the spools | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| Two former stores that are off keep a new archive from counting as whole | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| A lost part of the query log fails every later `check` | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
+| Provisional questions about many negative items end a node | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| A statement hides a wallet that leaves below zero | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| `period diff` hides a wallet's negative balance | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| The advice for one table's total drops a row of another | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| A subtotal beside an average is summed | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| A workbook of prices can state another currency, scale or date | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| Rounded books get a break for leaving out wallets of dust | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| [A mirror on a narrow link is made a relay](bugs/narrow-relay-stalls-others.md) | Open | | None |
+| [Mirrors stay with a member that is behind](bugs/mirrors-stay-with-a-lagging-member.md) | Open | | None |
+| [`status` does not say which node stays behind](bugs/status-names-no-lagging-node.md) | Open | | None |
+| [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
 | [One hung disk and one restart stop the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Open. No fix has been tried | | `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum` |
 | [A voter with the best log that cannot found blocks a start](bugs/best-voter-blocks-every-start.md) | Open. No fix has been tried | | `known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found` |

@@ -13,3 +13,5 @@ So a node gains on the ledger as long as its link carries more bytes than the le
 **Cost.** A leader's log can reach its limit of 256 MiB more often. A mirror that wakes far behind may replay requests where a snapshot would have been quicker.
 
 **Not run.** The last two have unit tests only. No snapshot was sent over a narrow link for as long as it takes to commit so many entries.
+
+**A fourth cause is open.** An independent test of these fixes on narrow links, run by a model, still saw a snapshot begun again for ever: at 256 kbit/s, and at 2 Mbit/s with an outage of one second in ten. A mirror drops all its pieces after 0.7 s without a whole one of 32 KiB. Its patience doubles at each break, but every piece takes a tenth off again. It should go by bytes, as Raft's transfers do.
