@@ -5,12 +5,10 @@ use super::print::Format;
 use anyhow::{Context, Result, bail, ensure};
 use api::rows::Rows;
 use jiff::Timestamp;
-use ledger::workpapers::Paper;
 use net::durable::Partial;
 use query_log::{Loss, json};
 use serde_json::{Value, json};
 use setup::Backup;
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Seek, Write, stdout};
 use std::path::Path;
@@ -70,7 +68,7 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
     save(client, call, &mut file).await?;
     let backup = Backup::read(file.path()).context("the reply is incomplete or damaged")?;
     let lacking_papers = backup.lacking_papers();
-    if !lacking_papers.is_empty() && out.exists() && may_have_any(out, &lacking_papers) {
+    if !lacking_papers.is_empty() && out.exists() && may_have_more(out, &backup) {
         let beside = out.with_added_extension("incomplete");
         let save_beside = || {
             let mut copy = Partial::create(&beside)?;
@@ -113,8 +111,8 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
 }
 
 /// A file that cannot be read as a backup may have anything.
-fn may_have_any(file: &Path, papers: &BTreeSet<Paper>) -> bool {
-    Backup::read(file).map_or(true, |backup| papers.iter().any(|&paper| backup.has_paper(paper)))
+fn may_have_more(file: &Path, later: &Backup) -> bool {
+    Backup::read(file).map_or(true, |backup| backup.has_any_lacking_from(later))
 }
 
 async fn save(client: &Client, call: &Call, mut file: impl Write) -> Result<()> {

@@ -132,6 +132,12 @@ impl Accounts {
         self.open.values().filter_map(move |account| account.loss(now))
     }
 
+    /// Whether lines that counted, of a stream that was opened before `time`, are only on holders that were not read.
+    pub fn await_lines_from_before(&self, time: Timestamp) -> bool {
+        let awaits = |it: &Account| it.archived < it.mark.counted() && it.copies.contains(&CopyState::Unread);
+        self.open.values().any(|account| account.mark.header.opened < time && awaits(account))
+    }
+
     /// Whether some entries that may yet be had would be lost with this node's disk.
     pub fn depend_on(&self, node: &NodeName) -> bool {
         self.open.values().any(|account| {

@@ -4,6 +4,7 @@ use crate::QueryLog;
 use crate::archived::Problem;
 use crate::batch::Gatherer;
 use crate::collect::Place;
+use crate::overdue::{HasOverdue, TakenOver};
 use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
 use crate::stream::{Mark, StreamId};
 use crate::write::Report;
@@ -142,6 +143,9 @@ impl QueryLog {
             log.has_failed.store(false, Relaxed);
             log.was_collected.fetch_or(was_read, Relaxed);
             log.unnoted_start.lock().take_if(|_| round.is_some());
+            if round.is_some() {
+                *log.taken_over.lock() = TakenOver(marks.iter().copied().collect());
+            }
             let round = round.filter(|_| is_copied);
             log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });
@@ -153,6 +157,8 @@ impl QueryLog {
         routes.handle(move |Witness(stream, mark)| log.on_disk(move |spool| spool.keep_mark(stream, &mark)));
         let log = self.clone();
         routes.handle(move |Witnessed| log.on_disk(Spool::marks));
+        let log = self.clone();
+        routes.handle(move |HasOverdue(due)| log.answer_has_overdue(due));
         let log = self.clone();
         routes.handle(move |IsFull| ready(log.is_full.load(Relaxed)));
     }

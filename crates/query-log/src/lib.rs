@@ -17,6 +17,7 @@ pub mod json;
 mod legacy;
 mod line;
 mod links;
+mod overdue;
 mod piece;
 mod read;
 mod readiness;
@@ -96,6 +97,7 @@ pub struct QueryLog {
     has_failed: AtomicBool,
     /// When this process started, until a round has listed its spool.
     unnoted_start: Mutex<Option<Instant>>,
+    taken_over: Mutex<overdue::TakenOver>,
     turns: collect::Turns,
     allowances: allowance::Allowances,
     /// How many of each user's requests the next shared entry counts.
@@ -113,7 +115,7 @@ impl QueryLog {
             Arc::new(Links { ledger, archive, peers, home, thread, spool, upkeep, clock, timeouts, open_requests });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
         let allowances = allowance::Allowances::load(&links.spool);
-        let ((is_full, was_collected, has_failed, turned_away), turns) =
+        let ((is_full, was_collected, has_failed, taken_over, turned_away), turns) =
             (Default::default(), collect::Turns::new(timeouts.turn));
         let unnoted_start = Some(Instant::now()).into();
         let log = Arc::new(Self {
@@ -124,6 +126,7 @@ impl QueryLog {
             was_collected,
             has_failed,
             unnoted_start,
+            taken_over,
             turns,
             allowances,
             turned_away,

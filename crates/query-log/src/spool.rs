@@ -270,6 +270,17 @@ impl Spool {
         self.streams_with(MARK_SUFFIX)?.into_iter().map(read).filter_map(Result::transpose).collect()
     }
 
+    /// Whether it has a copy or a mark of a stream that was opened before `time`, among those that `is_wanted` picks.
+    pub fn knows_stream_from_before(&self, time: Timestamp, is_wanted: impl Fn(&StreamId) -> bool) -> io::Result<bool> {
+        let is_old = |header: &Header| header.opened < time;
+        if self.marks()?.iter().any(|(stream, mark)| is_wanted(stream) && is_old(&mark.header)) {
+            return Ok(true);
+        }
+        let mut headers =
+            self.streams()?.into_iter().filter(is_wanted).map(|it| read_header(File::open(self.path(it)).ok()?));
+        Ok(headers.any(|header| header.as_ref().is_some_and(is_old)))
+    }
+
     /// Seals and lists the copies of the streams that `is_wanted` picks.
     pub fn list(&self, is_wanted: impl Fn(&StreamId) -> bool) -> io::Result<Listing> {
         self.keep_folder()?;

@@ -102,7 +102,7 @@ async fn has_newest(node: &Node, view: &State, kind: Kind) -> Result<Option<bool
             let Some(file) = newest else { return Ok(Some(true)) };
             Ok(Some(store::has_pack_of(&node.archive, view, file).await?))
         }
-        Kind::QueryLog => node.query_log.has_archived_last_round().await.map(Some),
+        Kind::QueryLog => node.query_log.has_archived_newest().await,
     }
 }
 

@@ -5,6 +5,7 @@ use super::{archiving, checksum};
 use anyhow::{Context, Result, bail};
 use archive::{Archive, Location};
 use corvid::B256;
+use jiff::Timestamp;
 use ledger::{Conflict, Genesis, Revision, State, workpapers::Paper};
 use query_log::Loss;
 use serde::de::DeserializeOwned;
@@ -52,15 +53,18 @@ pub struct NamedArchive {
     /// Whether the ledger had changes that still waited for the record. A dispute may be among them.
     #[serde(default)]
     pub was_behind: bool,
+    /// How far its query log went. 0.7.0 did not say.
+    #[serde(default)]
+    pub logged_until: Option<Timestamp>,
 }
 
 impl NamedArchive {
     /// `keys` is the folder of a query node's credentials.
-    pub fn new(archive: &Archive, keys: &Path, view: &State) -> Result<Self> {
+    pub fn new(archive: &Archive, keys: &Path, view: &State, logged_until: Option<Timestamp>) -> Result<Self> {
         let location = archive.location().parse::<Location>().map_err(anyhow::Error::msg)?;
         let key = archiving::read_key(&keys.join(archiving::KEY_FILE))?.0.into();
         let (recorded, was_behind) = (view.record.head.revision, view.record.waiting_changes() > 0);
-        Ok(Self { location, key, wrapping_key: WrappingKey::load(keys)?, recorded, was_behind })
+        Ok(Self { location, key, wrapping_key: WrappingKey::load(keys)?, recorded, was_behind, logged_until })
     }
 }
 

@@ -7,11 +7,12 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use ledger::workpapers::{Head, Paper, Part};
+use ledger::workpapers::{End, Head, Paper, Part};
 use ledger::{FileId, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use tokio::task::block_in_place;
 
 const HAS_CHANGED: &str = "the backup has changed";
@@ -40,9 +41,28 @@ impl Backup {
         stream::iter([start]).chain(rest)
     }
 
-    pub fn has_paper(&self, paper: Paper) -> bool {
+    fn has_paper(&self, paper: Paper) -> bool {
         let is_listed = self.genesis.workpapers.as_ref().is_some_and(|head| head.papers.contains_key(&paper));
         is_listed && !self.lacking_papers.contains(&paper)
+    }
+
+    /// Its files with some of the entries in `part`, which follows `before` entries. A restore may have split one since.
+    fn files_of(&self, before: u64, part: &Part) -> impl Iterator<Item = (u64, &Part)> {
+        let parts = self.genesis.workpapers.iter().flat_map(|head| head.parts.range(..part.end.entries));
+        parts
+            .map(|(start, saved)| (*start, saved))
+            .filter(move |(start, saved)| saved.end.entries > before && self.has_paper(Paper::Entries(*start)))
+    }
+
+    /// Whether it has any attachment or entry that the `later` backup lacks.
+    pub fn has_any_lacking_from(&self, later: &Self) -> bool {
+        later.lacking_papers().into_iter().any(|paper| match paper {
+            Paper::Attachment(_) => self.has_paper(paper),
+            Paper::Entries(before) => {
+                let part = later.genesis.workpapers.as_ref().and_then(|head| head.parts.get(&before));
+                part.is_some_and(|part| self.files_of(before, part).next().is_some())
+            }
+        })
     }
 
     /// The files that its registers need, and that it does not have.
@@ -54,7 +74,7 @@ impl Backup {
     /// Leaves its papers in a new archive, from which the cluster takes them into its stores.
     pub(crate) async fn unpack_papers(&mut self, archive: &Archive) -> Result<()> {
         if self.genesis.workpapers.as_ref().is_some_and(|head| !head.parts.is_empty()) {
-            let unpacked = self.unpack(archive, |_| true).await?;
+            let unpacked = self.unpack(archive, |paper| vec![(paper, None)]).await?;
             note_lacking_papers(self.lacking_papers().len());
             let papers = unpacked.into_iter().map(|paper| (paper, None::<FileId>));
             self.genesis.workpapers.get_or_insert_default().papers = papers.collect();
@@ -62,14 +82,22 @@ impl Backup {
         Ok(())
     }
 
-    /// Makes an object of each of its papers that is wanted, and gives those.
-    async fn unpack(&self, archive: &Archive, is_wanted: impl Fn(&Paper) -> bool) -> Result<Vec<Paper>> {
+    /// Makes the objects that are wanted of each of its papers, and gives those. Some have only a range of its entries.
+    async fn unpack(
+        &self,
+        archive: &Archive,
+        wanted_of: impl Fn(Paper) -> Vec<(Paper, Option<Range<u64>>)>,
+    ) -> Result<Vec<Paper>> {
         let (path, mut unpacked) = (self.file.as_ref().context("the backup has no file")?, Vec::new());
         for line in BufReader::new(File::open(path)?).split(b'\n').skip(1) {
             if let Some(pair) = line?.strip_suffix(b",") {
-                let (paper, text): (Paper, &str) = serde_json::from_slice(pair).context(HAS_CHANGED)?;
-                if is_wanted(&paper) {
-                    archive.put(&paper.object(), BASE64_STANDARD.decode(text)?.into()).await?;
+                let (saved, text): (Paper, &str) = serde_json::from_slice(pair).context(HAS_CHANGED)?;
+                for (paper, entries) in wanted_of(saved) {
+                    let mut file = BASE64_STANDARD.decode(text)?;
+                    if let Some(entries) = entries {
+                        file = excerpt(&file, entries)?;
+                    }
+                    archive.put(&paper.object(), file.into()).await?;
                     unpacked.push(paper);
                 }
             }
@@ -77,11 +105,22 @@ impl Backup {
         Ok(unpacked)
     }
 
-    /// Whether all of its entries are known to be the first of those that `head` has.
-    fn leads_to(&self, head: &Head) -> bool {
+    /// Whether its entries through `end` are known to be the first of those that `head` has.
+    fn leads_to(&self, end: End, head: &Head) -> bool {
+        let mut ends = head.parts.values().map(|it| it.end).chain(head.earlier.iter().map(|it| it.end));
         let was_recorded = self.archive.as_ref().is_some_and(|archive| !archive.was_behind);
-        was_recorded && self.genesis.workpapers.as_ref().is_some_and(|saved| saved.went_back == head.went_back)
+        let is_unbroken = self.genesis.workpapers.as_ref().is_some_and(|saved| saved.went_back == head.went_back);
+        // Equal digests show it whatever has happened since.
+        ends.any(|known| known == end) || (was_recorded && is_unbroken)
     }
+}
+
+/// A file with only some of the entries of `file`, which are counted from 0. Each is a line in a frame of its own.
+fn excerpt(file: &[u8], entries: Range<u64>) -> Result<Vec<u8>> {
+    let text = zstd::decode_all(file)?;
+    let lines = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
+    let lines = lines.get(entries.start as usize..entries.end as usize).context(HAS_CHANGED)?;
+    Ok(lines.iter().map(|line| zstd::encode_all(*line, 1)).collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 /// The files of the registers that an archive lacks, by what a backup and the archive's earlier files have of them.
@@ -92,6 +131,8 @@ pub struct Rescue {
     beginnings: BTreeMap<Paper, Part>,
     /// The same from the archive itself, where it has more of them than the backup.
     earlier: BTreeMap<Paper, (Part, Bytes)>,
+    /// For entries from the backup: which of its files has them, and where.
+    sources: BTreeMap<Paper, (Paper, Range<u64>)>,
     /// How many it does not have whole.
     lost: usize,
 }
@@ -100,18 +141,23 @@ impl Rescue {
     pub fn plan(lacking: BTreeSet<Paper>, head: &Head, backup: Option<&Backup>) -> Self {
         let mut rescue = Self::default();
         for &paper in &lacking {
-            let Some(backup) = backup.filter(|backup| backup.has_paper(paper)) else { continue };
+            let Some(backup) = backup else { break };
             let Paper::Entries(before) = paper else {
-                rescue.whole.insert(paper);
+                rescue.whole.extend(backup.has_paper(paper).then_some(paper));
                 continue;
             };
-            let saved = backup.genesis.workpapers.as_ref().and_then(|saved| saved.parts.get(&before));
-            let Some((saved, part)) = saved.zip(head.parts.get(&before)) else { continue };
-            if saved.end == part.end {
-                rescue.whole.insert(paper);
-            } else if saved.end.entries < part.end.entries && backup.leads_to(head) {
+            let Some(part) = head.parts.get(&before) else { continue };
+            let is_source = |(start, saved): &(u64, &Part)| *start <= before && backup.leads_to(saved.end, head);
+            let Some((start, saved)) = backup.files_of(before, part).find(is_source) else { continue };
+            let end = saved.end.entries.min(part.end.entries);
+            if saved.end.entries < part.end.entries {
                 rescue.beginnings.insert(paper, saved.clone());
+            } else if saved.end.entries > part.end.entries || saved.end == part.end {
+                rescue.whole.insert(paper);
+            } else {
+                continue;
             }
+            rescue.sources.insert(paper, (Paper::Entries(start), before - start..end - start));
         }
         Self { lost: lacking.len() - rescue.whole.len(), ..rescue }
     }
@@ -126,6 +172,7 @@ impl Rescue {
     /// Takes the `file` of a longer beginning.
     pub fn add_earlier(&mut self, before: u64, beginning: Part, file: Bytes) {
         self.beginnings.remove(&Paper::Entries(before));
+        self.sources.remove(&Paper::Entries(before));
         self.earlier.insert(Paper::Entries(before), (beginning, file));
     }
 
@@ -151,7 +198,14 @@ impl Rescue {
         }
         let count = self.whole.len() + self.beginnings.len();
         let Some(backup) = backup.filter(|_| count > 0) else { return Ok(()) };
-        let papers = backup.unpack(archive, |it| self.whole.contains(it) || self.beginnings.contains_key(it)).await?;
+        let wanted_of = |saved| match saved {
+            Paper::Attachment(_) => Vec::from_iter(self.whole.contains(&saved).then_some((saved, None))),
+            Paper::Entries(_) => {
+                let taken = self.sources.iter().filter(|(_, (source, _))| *source == saved);
+                taken.map(|(paper, (_, entries))| (*paper, Some(entries.clone()))).collect()
+            }
+        };
+        let papers = backup.unpack(archive, wanted_of).await?;
         ensure!(papers.len() == count, HAS_CHANGED);
         papers.into_iter().for_each(|paper| state.replace_paper(paper, self.beginnings.remove(&paper)));
         Ok(())

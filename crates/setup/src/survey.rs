@@ -5,6 +5,7 @@ use super::predecessor::Predecessor;
 use anyhow::Result;
 use archive::Error;
 use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use ledger::keeping::Kind;
 use ledger::workpapers::{Earlier, Paper, Part};
 use ledger::{CopyName, File, FileId, State};
@@ -52,13 +53,18 @@ impl<'a> Survey<'a> {
                     let saved = whole.iter().filter_map(|paper| *state.workpapers.papers.get(paper)?).collect();
                     self.only_on_stores(state, kind, saved).await?
                 }
-                Kind::QueryLog => {
-                    u64::from(state.lack(kind).unarchived > 0 || !query_log::is_whole_in(&self.old.archive).await?)
-                }
+                Kind::QueryLog => u64::from(state.lack(kind).unarchived > 0 || !self.has_query_log(state).await?),
             };
             lacking.extend((count > 0).then(|| kind.describe(count)));
         }
         Ok(lacking)
+    }
+
+    async fn has_query_log(&self, state: &State) -> Result<bool> {
+        let saved = self.old.backup.as_ref().and_then(|backup| backup.archive.as_ref()?.logged_until);
+        // Every cluster writes a round as it starts. One that has just been upgraded may still have its log in the stores.
+        let has_begun = state.log.watermark.is_some() && state.query_log.pieces.is_empty();
+        query_log::is_whole_in(&self.old.archive, saved.or(has_begun.then_some(Timestamp::MIN))).await
     }
 
     /// What can be had of the files of the registers that the archive lacks.

@@ -47,8 +47,10 @@ pub(super) struct Findings {
     pub past_share: u64,
     /// Whether a store that is leaving has a copy that no other store has, or may have one.
     pub needs_leaver: bool,
-    /// Whether the archive may still lack something that a store has.
+    /// Whether the archive still lacks something that a store has listed.
     pub is_archive_owed: bool,
+    /// The nodes that may have copies, and have not said which.
+    pub silent: BTreeSet<NodeName>,
     /// Whether this store has failed to list or to take a copy.
     pub has_failed_itself: bool,
     pub rounds: BTreeSet<RoundId>,
@@ -90,7 +92,6 @@ pub(super) async fn compare(links: &Arc<Links>, scope: Scope<'_>) -> Result<Find
     }
     let (silent, failed) = (comparison.silent.into_inner(), comparison.placer.failed.into_inner());
     let mut findings = comparison.findings.into_inner();
-    findings.is_archive_owed |= silent.len() >= COPIES;
     findings.has_failed_itself = silent.contains(links.name()) || (findings.short > 0 && failed.contains(links.name()));
     let is_complete = matches!(scope, Scope::Everything { .. });
     if is_complete || findings.short > 0 {
@@ -101,7 +102,7 @@ pub(super) async fn compare(links: &Arc<Links>, scope: Scope<'_>) -> Result<Find
         let (stores, call) = (answering(links, &silent), &AllFit(began.elapsed()));
         join_all(stores.iter().map(|store| links.call(store, call, links.timeouts.collect))).await;
     }
-    Ok(findings)
+    Ok(Findings { silent, ..findings })
 }
 
 /// The round with the highest number that a store has.

@@ -1,6 +1,7 @@
 //! When the log's copies are compared and read, and what a check reports.
 
 use super::compare::{Findings, Scope, compare};
+use super::lost::KnownLosses;
 use super::{CONCURRENT_ROUNDS, COPIES, Objects, may_have_copies};
 use crate::links::running;
 use crate::round::{self, Head, Round, RoundId};
@@ -43,6 +44,8 @@ pub struct Audit {
     pub past_share: u64,
     /// The periods of those that have no whole copy.
     pub unreadable: Vec<Loss>,
+    /// The same for those that an earlier check has reported as lost for good. They are no new fault.
+    pub known_losses: Vec<Loss>,
     /// Why the check did not end.
     pub error: Option<String>,
 }
@@ -58,11 +61,27 @@ impl QueryLog {
     /// Reads every copy of the archived log, and replaces those that are absent or damaged.
     pub async fn check(&self) -> Audit {
         let failed = |error| Audit { error: Some(format!("{error:#}")), ..Audit::default() };
-        self.audit(true).await.unwrap_or_else(failed)
+        let checked = async {
+            let (audit, is_final) = self.audit(true).await?;
+            self.set_known_losses_apart(audit, is_final).await
+        };
+        checked.await.unwrap_or_else(failed)
     }
 
-    async fn audit(&self, reads: bool) -> Result<Audit> {
+    /// If what is unreadable `is_final`, the next check knows of it.
+    async fn set_known_losses_apart(&self, audit: Audit, is_final: bool) -> Result<Audit> {
+        let (known, found) = (KnownLosses::read(&self.links.archive).await?, KnownLosses::of(&audit.unreadable));
+        if is_final && found != known {
+            found.save(&self.links.archive).await?;
+        }
+        let (known_losses, unreadable) = audit.unreadable.into_iter().partition(|loss| known.has(loss));
+        Ok(Audit { unreadable, known_losses, ..audit })
+    }
+
+    /// Also says whether it has read everything, and found that no node has what is unreadable.
+    async fn audit(&self, reads: bool) -> Result<(Audit, bool)> {
         let (objects, mended) = (&Objects::mending(&self.links), || self.links.upkeep.mended.load(Relaxed));
+        let owed_at_first = self.links.ledger.view().record.query_log_owed;
         let (before, round) = (mended(), self.archive_spools().await?.round);
         let mut scan = if reads { Some(Scan::open_objects(objects, &round).await) } else { None };
         // What the comparison puts back besides is in no round.
@@ -72,16 +91,21 @@ impl QueryLog {
         if let Some(scan) = scan.as_mut().filter(|scan| scan.is_complete()) {
             mended += self.adopt_strays(&findings.rounds, scan).await?;
         }
-        self.report_put_back(owed, &findings).await;
+        let complete = scan.as_ref().filter(|scan| scan.is_complete());
+        let is_whole = owed == owed_at_first && complete.is_some_and(|scan| scan.losses.is_empty());
+        let is_final = complete.is_some() && findings.silent.is_empty() && !findings.is_archive_owed;
+        self.report_put_back(owed, &findings, is_whole).await;
         let Findings { copies, damaged, recopied, only_in_archive, past_share, .. } = findings;
         let unreadable = scan.map(|scan| scan.losses).unwrap_or_default();
-        Ok(Audit { copies, damaged, recopied, mended, only_in_archive, past_share, unreadable, error: None })
+        let audit =
+            Audit { copies, damaged, recopied, mended, only_in_archive, past_share, unreadable, ..Audit::default() };
+        Ok((audit, is_final))
     }
 
     /// `round` is the newest. Unless it `reads`, it only compares names.
     pub(crate) async fn mend(&self, round: &Round, reads: bool) -> Result<()> {
         let owed = self.links.ledger.view().record.query_log_owed;
-        self.report_put_back(owed, &self.compare_all(round, reads).await?).await;
+        self.report_put_back(owed, &self.compare_all(round, reads).await?, false).await;
         Ok(())
     }
 
@@ -90,9 +114,12 @@ impl QueryLog {
         compare(&self.links, Scope::Everything { reads }).await
     }
 
-    /// `owed` is from before the comparison.
-    async fn report_put_back(&self, owed: Option<ledger::Revision>, findings: &Findings) {
-        if let Some(since) = owed.filter(|_| !findings.is_archive_owed) {
+    /// `owed` is from before the comparison. If a reading since then has found that the log `is_whole`, no former store
+    /// is waited for.
+    async fn report_put_back(&self, owed: Option<ledger::Revision>, findings: &Findings, is_whole: bool) {
+        let is_store = |name| self.links.ledger.view().nodes.get(name).is_some_and(|node| node.info.roles.store);
+        let awaited = findings.silent.iter().filter(|name| !is_whole || is_store(name)).count();
+        if let Some(since) = owed.filter(|_| !findings.is_archive_owed && awaited < COPIES) {
             // The log is whole even if the record cannot say so yet. If the ledger has not heard, the first node tries again.
             self.links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await.ok();
         }
@@ -133,7 +160,7 @@ impl QueryLog {
     pub(crate) async fn mend_when_due(&self) {
         let (links, mut known) = (&self.links, Vec::new());
         let (mut compared, mut read, mut took) = (Instant::now(), Instant::now(), Duration::ZERO);
-        let (mut looked, mut tried) = (Instant::now(), None);
+        let (mut looked, mut tried) = (Instant::now(), (None, 0));
         let mut down_since = BTreeMap::new();
         loop {
             sleep(PAUSE + std::mem::take(&mut took) * PAUSE_FACTOR).await;
@@ -145,7 +172,7 @@ impl QueryLog {
             let down = view.nodes.iter().filter(|it| may_have_copies(it) && !it.health.up).count();
             // While so many stores are down, a second reading would settle no more than the first.
             let owed = view.record.query_log_owed;
-            let is_owed = owed.is_some() && (down < COPIES || owed != tried);
+            let is_owed = owed.is_some() && (down < COPIES || (owed, down) != tried);
             let has_cause = is_owed || stores != known || compared.elapsed() >= COMPARE_INTERVAL;
             let mut is_due = is_first && view.chain.is_some() && has_cause;
             // The first node may have been the one that was gone, and know nothing of the copies that stand in for its own.
@@ -162,7 +189,7 @@ impl QueryLog {
             let (began, reads) = (Instant::now(), is_first && (is_owed || read.elapsed() >= READ_INTERVAL));
             match self.audit(reads).await {
                 Ok(_) if reads && !is_owed => (known, compared, read) = (stores, began, began),
-                Ok(_) => (known, compared, took, tried) = (stores, began, began.elapsed(), owed),
+                Ok(_) => (known, compared, took, tried) = (stores, began, began.elapsed(), (owed, down)),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "could not compare the query log's copies"),
             }
         }
@@ -179,8 +206,7 @@ impl QueryLog {
     }
 
     async fn has_lost_slots(&self) -> Result<bool> {
-        let remembered = self.on_disk(|spool| spool.last_round()).await.map_err(anyhow::Error::msg)?;
-        Ok(remembered.map(|round| round.slot) > Some(Head::last_slot(&self.links.archive).await?))
+        Ok(self.last_round().await?.map(|round| round.slot) > Some(Head::last_slot(&self.links.archive).await?))
     }
 }
 

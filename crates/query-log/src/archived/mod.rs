@@ -7,6 +7,7 @@
 mod calls;
 mod compare;
 mod copies;
+mod lost;
 mod mend;
 mod placement;
 mod refill;

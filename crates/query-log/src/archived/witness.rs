@@ -1,10 +1,12 @@
 //! What can be told of the archive's copy of the log without comparing it with the stores'.
 
-use super::Objects;
+use super::lost::KnownLosses;
+use super::{Objects, Problem};
 use crate::QueryLog;
 use crate::links::Links;
-use crate::round::Head;
+use crate::round::{Head, Round};
 use crate::scan::Scan;
+use crate::spool::LastRound;
 use anyhow::{Result, ensure};
 use archive::{Archive, Error};
 use jiff::Timestamp;
@@ -12,12 +14,31 @@ use ledger::{ArchiveReport, Command};
 use tokio::time::timeout;
 
 impl QueryLog {
-    /// Whether the archive has the last round that this node remembers.
-    pub async fn has_archived_last_round(&self) -> Result<bool> {
-        match self.on_disk(|spool| spool.last_round()).await.map_err(anyhow::Error::msg)? {
-            Some(round) if round.nonce.is_some() => Ok(self.links.archive.has(&round.id().name()).await?),
-            _ => Ok(true),
+    /// Whether the archive has the last round that this node remembers, and its slot. `None` if entries are overdue.
+    pub async fn has_archived_newest(&self) -> Result<Option<bool>> {
+        let mut last = None;
+        if let Some(remembered) = self.last_round().await?.filter(|round| round.nonce.is_some()) {
+            let objects = &Objects::only_in(&self.links.archive);
+            let (round, has_slot) = tokio::try_join!(
+                Round::read(objects, remembered.id()),
+                Head::has_slot(&objects.archive, remembered.slot)
+            )?;
+            // While the stores take no copies, the slot that it remembers may be of an earlier archive.
+            if round.is_none() || !(has_slot || Problem::Spooled.holds(&self.links)) {
+                return Ok(Some(false));
+            }
+            last = round;
         }
+        Ok((!self.has_overdue_entries(last.as_ref()).await).then_some(true))
+    }
+
+    /// The time of a round that the archive has had, if this node remembers one.
+    pub async fn last_round_time(&self) -> Option<Timestamp> {
+        Some(self.last_round().await.ok()??.time)
+    }
+
+    pub(super) async fn last_round(&self) -> Result<Option<LastRound>> {
+        self.on_disk(|spool| spool.last_round()).await.map_err(anyhow::Error::msg)
     }
 }
 
@@ -36,8 +57,11 @@ pub async fn archived_until(archive: &Archive) -> Option<Timestamp> {
     (round.id.number > 0).then_some(round.time)
 }
 
-/// Whether `archive` has every object that a reader of its log comes to. It reads them all, and needs no cluster.
-pub async fn is_whole_in(archive: &Archive) -> Result<bool> {
+/// Whether `archive` has every object that a reader of its log comes to, but for those that are known to have no copy.
+/// It reads them all, and needs no cluster.
+///
+/// A log that has lost its end looks whole. So it must also have a round of the time that it is known to have `reached`.
+pub async fn is_whole_in(archive: &Archive, reached: Option<Timestamp>) -> Result<bool> {
     let objects = &Objects::only_in(archive);
     let head = match Head::load(objects, Timestamp::now()).await {
         // No other copy of a round could be decoded either.
@@ -47,5 +71,7 @@ pub async fn is_whole_in(archive: &Archive) -> Result<bool> {
     let scan = Scan::open_objects(objects, &head.round).await;
     let cause = scan.losses.last().map_or("", |loss| &loss.error);
     ensure!(scan.is_complete(), "cannot read the query log: {cause}");
-    Ok(!head.is_unsaved() && scan.losses.is_empty())
+    let known = KnownLosses::read(archive).await?;
+    let has_end = (head.round.id.number > 0).then_some(head.round.time) >= reached;
+    Ok(has_end && !head.is_unsaved() && scan.losses.iter().all(|loss| known.has(loss)))
 }

@@ -4,6 +4,7 @@
 
 use crate::QueryLog;
 use crate::links::{has_spool, running};
+use crate::spool::Spool;
 use ledger::{Incarnation, NodeName};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -72,7 +73,8 @@ impl QueryLog {
     }
 
     async fn has_entries(&self) -> bool {
-        self.writers.iter().any(|writer| !writer.marks.is_empty())
-            || self.on_disk(|spool| spool.streams()).await.is_ok_and(|streams| !streams.is_empty())
+        // A witness that has missed a round would otherwise keep its mark, and call that stream overdue.
+        let is_in_use = |spool: &Spool| Ok(!spool.streams()?.is_empty() || !spool.marks()?.is_empty());
+        self.writers.iter().any(|writer| !writer.marks.is_empty()) || self.on_disk(is_in_use).await == Ok(true)
     }
 }

@@ -3,7 +3,7 @@
 //! An archive that loses slots gives their numbers out again, and may get the old ones back. So a slot only decides who goes
 //! first. The spools remember the last round too, and a round that is no ancestor of the newest becomes a [`Branch`] of it.
 
-use super::{Books, Branch, FORMAT, Round, RoundId, SLOTS};
+use super::{Books, Branch, FORMAT, Round, RoundId, SLOTS, read_slot};
 use crate::Loss;
 use crate::account::Accounts;
 use crate::archived::Objects;
@@ -38,6 +38,11 @@ impl Head {
 
     pub async fn last_slot(archive: &Archive) -> Result<u64> {
         Ok(archive.log(SLOTS).last_number().await?)
+    }
+
+    /// Slot 0 stands for the empty log.
+    pub async fn has_slot(archive: &Archive, slot: u64) -> Result<bool> {
+        Ok(slot == 0 || read_slot(archive, slot).await?.is_some())
     }
 
     pub async fn load(objects: &Objects, now: Timestamp) -> Result<Self> {

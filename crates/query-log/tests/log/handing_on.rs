@@ -19,7 +19,7 @@ async fn with_history(share: u64) -> Result<(Cluster, Vec<String>, BTreeSet<Stri
 }
 
 /// `n3` and `n4` have become the only stores, and have no copy of the history yet.
-async fn with_former_stores() -> Result<(Cluster, Vec<String>, BTreeSet<String>)> {
+pub async fn with_former_stores() -> Result<(Cluster, Vec<String>, BTreeSet<String>)> {
     let (mut cluster, asked, names) = with_history(1 << 30).await?;
     for zone in ['a', 'b'] {
         cluster.add(zone).await?;

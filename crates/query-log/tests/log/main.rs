@@ -23,5 +23,6 @@ mod room;
 mod second_copies;
 mod shares;
 mod turns;
+mod vouching;
 mod witnesses;
 mod zones;

@@ -185,9 +185,9 @@ async fn a_backup_mends_an_object_however_many_came_after_it() -> Result<()> {
         cluster.plant(&[crate::rig::entry(4_000_000_000 + second, "later".into())]).await?;
     }
     cluster.archive.damage(&old);
-    assert!(!query_log::is_whole_in(&cluster.archive.archive()).await?);
+    assert!(!query_log::is_whole_in(&cluster.archive.archive(), None).await?);
     cluster.reader().back_up("admin").await?;
-    assert!(query_log::is_whole_in(&cluster.archive.archive()).await?);
+    assert!(query_log::is_whole_in(&cluster.archive.archive(), None).await?);
     Ok(())
 }
 
@@ -195,7 +195,7 @@ async fn a_backup_mends_an_object_however_many_came_after_it() -> Result<()> {
 async fn a_reader_that_puts_one_object_back_has_the_ledger_doubt_the_rest() -> Result<()> {
     let (cluster, _) = with_three_rounds().await?;
     cluster.archive.remove(&cluster.round(cluster.rounds().await).await?);
-    assert!(!cluster.reader().has_archived_last_round().await?);
+    assert_eq!(cluster.reader().has_archived_newest().await?, Some(false));
     cluster.summary().await?;
     assert!(cluster.ledger.view().record.query_log_owed.is_some());
     cluster.reader().check().await;

@@ -103,15 +103,16 @@ async fn what_was_past_the_share_is_named_once_the_archive_is_lost_and_the_rest_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_a_check_fails_for_good_once_the_archive_is_lost_past_the_share() -> Result<()> {
+async fn a_check_fails_only_once_for_what_was_lost_with_the_archive_past_the_share() -> Result<()> {
     let cluster = Cluster::of_three_stores().await?;
     cluster.ask_and_archive("lost").await?;
     cluster.lose_second_copies()?;
     cluster.ask_and_archive("kept").await?;
     cluster.lose_archive().await?;
-    for _ in 0..3 {
+    for nth in 0..20 {
         cluster.ask_and_archive("later").await?;
-        assert!(!cluster.reader().check().await.is_clean());
+        let audit = cluster.reader().check().await;
+        assert_eq!((audit.is_clean(), audit.known_losses.is_empty()), (nth > 0, nth == 0), "{nth}: {audit:?}");
     }
     Ok(())
 }

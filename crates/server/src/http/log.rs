@@ -76,7 +76,7 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params
     let mut backup = Backup::new(genesis);
     backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
     (backup.losses, backup.archive_flaws) = (losses.map_err(ApiError::unavailable)?, flaws);
-    let archive = NamedArchive::new(&node.archive, &node.keys, &view);
+    let archive = NamedArchive::new(&node.archive, &node.keys, &view, node.query_log.last_round_time().await);
     backup.archive = Some(archive.map_err(ApiError::unavailable)?);
     let papers = futures::stream::iter(Vec::from_iter(view.workpapers.papers.keys().copied())).then(move |paper| {
         let (node, view) = (node.clone(), view.clone());

@@ -117,6 +117,10 @@ async fn packs_of_papers(it: &Archived) -> Result<Vec<(Paper, PathBuf)>> {
     state.workpapers.papers.iter().map(pack_of).collect::<Option<_>>().context("a paper has no pack")
 }
 
+async fn pack_of_entries(it: &Archived) -> Result<PathBuf> {
+    Ok(packs_of_papers(it).await?.into_iter().find(|it| it.0 == Paper::Entries(0)).context("the entries")?.1)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_and_a_rehearsal_take_from_the_backup_what_has_rotted_in_the_archive() -> Result<()> {
     let it = Archived::new(false).await?;
@@ -139,7 +143,7 @@ async fn a_file_of_entries_that_has_grown_since_the_backup_loses_only_its_later_
     let (mut shown, backup) = (sign_off(&it).await?, it.back_up().await?);
     Desk::of_admin(it.dir(), it.admin()).run(0, "breaks explain B-3 --note Later").await?;
     it.world.cluster.kill()?;
-    rot(&packs_of_papers(&it).await?.iter().find(|it| it.0 == Paper::Entries(0)).context("the entries")?.1)?;
+    rot(&pack_of_entries(&it).await?)?;
     assert_not_restored(it.restore("refused", &[text(&backup)]), "1 files of the registers");
 
     let restored = it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?;
@@ -151,6 +155,53 @@ async fn a_file_of_entries_that_has_grown_since_the_backup_loses_only_its_later_
     assert_kept(&it, &restored, &shown).await?;
     assert_eq!(admin.json(0, "breaks show B-3").await?["state"], "open");
     Ok(())
+}
+
+/// The archive's own earlier file has rotted too.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_an_earlier_restore_still_gives_the_beginning_of_a_rotten_file() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (shown, backup) = (sign_off(&it).await?, it.back_up().await?);
+    it.world.cluster.kill()?;
+    let earlier_pack = pack_of_entries(&it).await?;
+    let planned = it.restore("planned", &[text(&backup)])?;
+    let (running, admin) = (it.start(&planned)?, Desk::of_admin(it.dir(), &planned));
+    until("another entry", || admin.run(0, "breaks explain B-3 --note Later")).await?;
+    drop(running);
+    [earlier_pack, pack_of_entries(&it).await?].iter().try_for_each(|pack| rot(pack))?;
+
+    let restored = it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?;
+    let (_running, admin) = (it.start(&restored)?, Desk::of_admin(it.dir(), &restored));
+    let given_up = until("the loss to be accepted", || admin.json(0, "breaks give-up")).await?;
+    assert_eq!(given_up["given_up"][0]["first_entry"], 4);
+    assert_eq!(until("the break", || admin.json(0, "breaks show B-1")).await?["history"], shown["history"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_kept_and_used_for_the_rest_of_a_file_that_a_restore_has_split() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (shown, backup) = (sign_off(&it).await?, it.back_up().await?);
+    let (good, key) = (fs::read(&backup)?, it.dir().join("cluster/wrapping.key"));
+    it.world.cluster.kill()?;
+    rot(&pack_of_entries(&it).await?)?;
+    let split =
+        it.restore("split", &["--archive", &it.location, "--wrapping-key", text(&key), "--accept-missing-blocks"])?;
+    let (running, admin) = (it.start(&split)?, Desk::of_admin(it.dir(), &split));
+    until("the split file", || admin.is_refused("breaks list fy25", "the entries 3 to 3")).await?;
+    let has_saved = || async {
+        // Until the beginning is in the stores, it lacks that too.
+        admin.is_refused("backup --out backup.json", "1 files of the registers").await.ok();
+        assert!(fs::read(&backup)? == good);
+        let lacking = setup::Backup::read(&it.dir().join("backup.json.incomplete"))?.lacking_papers();
+        require(lacking == [Paper::Entries(2)].into(), format!("{lacking:?}"))
+    };
+    until("a backup beside the good one", has_saved).await?;
+    drop(running);
+
+    let restored = it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?;
+    let _running = it.start(&restored)?;
+    assert_kept(&it, &restored, &shown).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,6 +217,22 @@ async fn a_restore_refuses_to_shut_out_the_only_whole_copies_of_the_query_log() 
     it.back_up().await?;
     it.world.cluster.kill()?;
     it.restore("restored", &[text(&backup)]).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_refuses_an_archive_that_lacks_the_end_of_the_query_log_or_all_of_it() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (log, earlier) = (it.stored().join("query-log"), it.dir().join("earlier"));
+    it.back_up().await?;
+    it.tamper(|stored| copy(&stored.join("query-log"), &earlier)).await?;
+    let (backup, key) = (it.back_up().await?, it.dir().join("cluster/wrapping.key"));
+    it.world.cluster.kill()?;
+    copy(&earlier, &log)?;
+    assert_not_restored(it.restore("refused", &[text(&backup)]), "parts of the query log");
+    fs::remove_dir_all(log)?;
+    let from_the_archive = ["--archive", &it.location, "--wrapping-key", text(&key)];
+    assert_not_restored(it.restore("refused", &from_the_archive), "parts of the query log");
+    Ok(())
 }
 
 /// Nothing tells the first copy from the newest archive. Of the second, the operator has told only `set-archive`.
