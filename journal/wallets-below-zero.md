@@ -27,7 +27,7 @@ We first meant to add a mark and a count of their own. But `negative` already me
 
 Two wallets at 400 and -400 give no row. A row of zero would have named the token, but holdings have no such rows, and replays and programs rely on that. So it is only counted, and a break in it is marked.
 
-A statement and a bridge are judged at both ends of their period, as their own amounts are. Movements keep to the fund's running balance.
+A statement and a bridge are judged at both ends of their period, as their own amounts are, and [when a wallet joins or leaves](bugs/wallet-leaves-below-zero-unseen.md). Movements keep to the fund's running balance.
 
 ## Certificates
 
@@ -52,5 +52,7 @@ CPU time could not be told from that of the background audit.
 
 A test loses all early files, and expects a large fund's next blocks to be summed from memory. It failed, since the new legs' wallets need their opening balances. So a fund's answer at a new block now depends on the index of its history, where stored sums once sufficed.
 The test now has those wallets followed before the loss, and still shows that the sum is not made again.
+
+We took the crossings for few, and kept them in one list that [each provisional question copied](bugs/crossings-end-a-node.md).
 
 Another test had a sum with a negative wallet as `immaterial`, and so held the bug in place.

@@ -22,4 +22,6 @@ We first took any such row, and rewrote the test that a ledger passes. Its entry
 
 **What is left.** A subtotal above its rows, as a pivot table may have. Searching both ways would often find a second, false candidate beside a true one. A lone, round subtotal in a long table is missed too.
 
+**Since.** The rule [missed a subtotal beside an average](subtotal-beside-an-average.md), and [took a real row for a group of one](drop-takes-another-tables-row.md).
+
 **Tests.** `a_row_that_is_the_sum_of_those_just_above_it_needs_the_users_choice` and `several_subtotals_are_dropped_only_if_a_labelled_total_shows_that_they_are_none_of_its_terms`.

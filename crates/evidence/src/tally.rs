@@ -13,6 +13,7 @@ use num_bigint::{BigInt, Sign};
 use reconciliation::Version;
 use reconciliation::transactions::{Direction, Leg};
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 
 /// The first version of the lists under which a cluster counts every standard token event.
 const COUNTS_STANDARD_EVENTS: u64 = 2;
@@ -56,6 +57,11 @@ struct Asked {
 }
 
 impl Asked {
+    /// Only a statement and transactions have a period.
+    fn period_has(&self, block: Height) -> bool {
+        (self.first.is_some() || self.matched.is_some()) && self.before < Some(block) && block <= self.last
+    }
+
     fn rule(&self, token: &Address) -> TokenRule {
         self.tokens.get(token).copied().unwrap_or_default()
     }
@@ -142,6 +148,8 @@ struct Sums {
     balances: HashMap<Asset, Amount>,
     /// The opening and the closing balances of the wallets that are owned then.
     of_wallets: [HashMap<(Asset, Address), Amount>; 2],
+    /// The balances with which wallets join or leave in the period, by the block of that.
+    of_carriers: HashMap<(Asset, Address, Height), Amount>,
     lines: HashMap<Asset, Line>,
     movements: Movements,
     /// Standard token events that name the fund's wallets, and that no rule counts.
@@ -248,6 +256,9 @@ impl Rules {
                         add_to(balances, (asset, holds.wallet), &change);
                     }
                 }
+                for &at in holds.changes.iter().filter(|&&at| block < at && asked.period_has(at)) {
+                    add_to(&mut sums.of_carriers, (asset, holds.wallet, at), &change);
+                }
                 let is_internal =
                     || other_side.iter().any(|it| (it.fund, it.apart) == (holds.fund, holds.apart) && it.owns(block));
                 if let Some((wanted, _)) = &asked.matched {
@@ -306,7 +317,7 @@ impl Rules {
 }
 
 /// Most of a wallet's balances come back to zero, and then take no room.
-fn add_to(balances: &mut HashMap<(Asset, Address), Amount>, key: (Asset, Address), change: &BigInt) {
+fn add_to<K: Copy + Eq + Hash>(balances: &mut HashMap<K, Amount>, key: K, change: &BigInt) {
     let balance = balances.entry(key).or_default();
     balance.0 += change;
     if balance.is_zero() {
@@ -327,6 +338,7 @@ impl Sums {
         for (balances, others) in self.of_wallets.iter_mut().zip(other.of_wallets) {
             others.into_iter().for_each(|(key, more)| add_to(balances, key, &more.0));
         }
+        other.of_carriers.into_iter().for_each(|(key, more)| add_to(&mut self.of_carriers, key, &more.0));
         for (asset, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
                 self.lines.entry(asset).or_default();
@@ -338,10 +350,11 @@ impl Sums {
         }
     }
 
-    /// The assets in which a wallet other than the zero address opens or closes below zero.
+    /// The assets in which a wallet other than the zero address opens, closes, joins or leaves below zero.
     fn overdrawn(&self) -> HashSet<Asset> {
-        let negative =
-            self.of_wallets.iter().flatten().filter(|(key, it)| it.0.sign() == Sign::Minus && !key.1.is_zero());
+        let carried = self.of_carriers.iter().map(|(&(asset, wallet, _), it)| ((asset, wallet), it));
+        let all = self.of_wallets.iter().flatten().map(|(&key, it)| (key, it)).chain(carried);
+        let negative = all.filter(|(key, it)| it.0.sign() == Sign::Minus && !key.1.is_zero());
         negative.map(|(key, _)| key.0).collect()
     }
 
@@ -364,6 +377,7 @@ impl Tally {
         let of_fund = |it: &Sums| {
             it.balances.len()
                 + it.of_wallets.iter().map(HashMap::len).sum::<usize>()
+                + it.of_carriers.len()
                 + it.lines.len()
                 + it.erc_721.len()
                 + it.movements.transfers.len()

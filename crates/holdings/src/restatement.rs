@@ -1,9 +1,10 @@
 //! What later versions of the lists change in the figures at a closed period's block, and by which corrections.
 
+use crate::overdrafts::Overdrafts;
 use crate::{Amount, AsOf, Holdings, HoldingsError, Rules, StatementLine, Subject};
 use admission::Account;
 use bigdecimal::BigDecimal;
-use corvid::{Address, Height, Span, TokenId};
+use corvid::{Address, Asset, Height, Span, TokenId};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use holdings_index::definition::{end_of, united};
 use itertools::{EitherOrBoth, Itertools};
@@ -29,6 +30,9 @@ const FIGURES: [Figure; 7] = [
     ("internal", |line| line.internal),
     ("closing", |line| line.closing),
 ];
+
+/// The figures that add up wallets' balances, and not their transfers.
+const BALANCES: [&str; 4] = ["opening", "joined", "left", "closing"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Restatements {
@@ -58,7 +62,7 @@ pub struct Restatement {
     pub decimals: Option<u8>,
     #[serde(flatten)]
     pub rescaled: Option<Rescaled>,
-    /// Either side is a negative balance.
+    /// Either side is a negative balance, or a balance that may hide a wallet's.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub negative: bool,
 }
@@ -110,17 +114,21 @@ impl Holdings {
         let sides = [closed.clone(), now.clone()];
         let (mut result, concerned) = blocking(move || corrections(&sides, &both, subjects)).await?;
         let figures = &FIGURES[if from_block.is_some() { 0 } else { FIGURES.len() - 1 }..];
-        let lines = async |as_of: &AsOf, subject: &Subject| {
-            match self.statement(as_of, subject, from_block.unwrap_or(as_of.block + 1)).await {
+        let read = async |as_of: &AsOf, subject: &Subject| {
+            let lines = match self.statement(as_of, subject, from_block.unwrap_or(as_of.block + 1)).await {
                 // It has been removed since, and so holds nothing.
-                Err(HoldingsError::UnknownFund { .. }) => Ok(Vec::new()),
-                statement => statement.map(|it| it.lines),
-            }
+                Err(HoldingsError::UnknownFund { .. }) => return Ok((Vec::new(), None)),
+                statement => statement?.lines,
+            };
+            let overdrafts = self.asked(as_of, subject).await?.overdrafts(from_block).await?;
+            Ok::<_, HoldingsError>((lines, Some(overdrafts)))
         };
         let compare = async |subject: Subject| {
-            let (before, after) = futures::try_join!(lines(&closed, &subject), lines(&now, &subject))?;
-            let pairs = before.into_iter().merge_join_by(after, |a, b| a.asset().cmp(&b.asset()));
-            let rows = blocking(move || pairs.flat_map(|pair| restated(&subject, pair, figures)).collect_vec()).await;
+            let (before, after) = futures::try_join!(read(&closed, &subject), read(&now, &subject))?;
+            let pairs = before.0.into_iter().merge_join_by(after.0, |a, b| a.asset().cmp(&b.asset()));
+            let overdrafts = Vec::from_iter(before.1.into_iter().chain(after.1));
+            let of_pair = move |pair| restated(&subject, pair, figures, &overdrafts);
+            let rows = blocking(move || pairs.flat_map(of_pair).collect_vec()).await;
             memory.try_take(rows.len() * ROW_BYTES).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
             Ok::<_, HoldingsError>(rows)
         };
@@ -130,14 +138,20 @@ impl Holdings {
     }
 }
 
-fn restated(subject: &Subject, lines: EitherOrBoth<StatementLine>, figures: &[Figure]) -> Vec<Restatement> {
+fn restated(
+    subject: &Subject,
+    lines: EitherOrBoth<StatementLine>,
+    figures: &[Figure],
+    overdrafts: &[Overdrafts],
+) -> Vec<Restatement> {
     let (before, after) = lines.as_ref().left_and_right();
     let &StatementLine { token, token_id, ref label, .. } = lines.as_ref().reduce(|_, after| after);
     let [was, now] = [before, after].map(|line| line?.label.decimals);
     let corrected = was.zip(now).filter(|(was, now)| was != now);
     let row = |&(figure, of): &Figure| {
         let [closed, restated] = [before, after].map(|line| line.map_or(Amount::ZERO, of));
-        let negative = [before, after].into_iter().flatten().any(|line| line.label.negative && of(line).is_negative());
+        let is_hidden = || BALANCES.contains(&figure) && overdrafts.iter().any(|it| it.has(Asset { token, token_id }));
+        let is_shown = [before, after].into_iter().flatten().any(|line| line.label.negative && of(line).is_negative());
         (closed != restated || (corrected.is_some() && closed != Amount::ZERO)).then(|| {
             let (subject, symbol, decimals) = (subject.clone(), label.symbol.clone(), label.decimals);
             Restatement {
@@ -151,7 +165,7 @@ fn restated(subject: &Subject, lines: EitherOrBoth<StatementLine>, figures: &[Fi
                 symbol,
                 decimals,
                 rescaled: corrected.map(|decimals| Rescaled::of([closed, restated], decimals.into())),
-                negative,
+                negative: is_shown || is_hidden(),
             }
         })
     };

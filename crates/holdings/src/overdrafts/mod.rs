@@ -3,6 +3,7 @@
 //! Reading each wallet for each question would cost far more than the answer. So a node goes through a fund's legs once
 //! (`trace`), remembers the few blocks at which a balance crosses zero, and later adds those of new blocks.
 
+mod known;
 mod trace;
 
 use crate::parts::Asked;
@@ -11,8 +12,10 @@ use accounts::TokenRange;
 use admission::FairSemaphore;
 use corvid::{Address, Asset, Height, Span};
 use futures::FutureExt;
-use holdings_index::definition::{Definition, Key};
+use holdings_index::cpu::compute;
+use holdings_index::definition::{Definition, Key, end_of};
 use itertools::Itertools;
+use known::Known;
 use ledger::IndexGeneration;
 use parking_lot::Mutex;
 use std::hash::{Hash, Hasher};
@@ -20,19 +23,10 @@ use std::sync::Arc;
 use store::{Cache, cache};
 use trace::{Crossing, Trace};
 
-/// The crossings of a fund's wallets in the blocks below `end`, in order.
-#[derive(Clone, Default)]
-struct Known {
-    end: Height,
-    crossings: Arc<[Crossing]>,
-}
-
-impl Known {
-    async fn extended(&self, trace: &Trace, end: Height) -> Result<Self, HoldingsError> {
-        let more = trace.crossings(Span::new(self.end, end)).boxed().await?;
-        let all = || self.crossings.iter().merge(&more).copied().collect();
-        Ok(Self { end, crossings: if more.is_empty() { self.crossings.clone() } else { all() } })
-    }
+/// Adds the crossings of the next blocks below `end`.
+async fn extended(known: Known, trace: &Trace, end: Height) -> Result<Known, HoldingsError> {
+    let more = trace.crossings(Span::new(known.end, end)).boxed().await?;
+    Ok(known.extended(more, end))
 }
 
 /// All that a fund's crossings in certified blocks depend on. Most versions of the token list and the decoder have the same rules.
@@ -89,13 +83,14 @@ impl Traced {
             let _turn = turn;
             // Each step reads opening balances, so a series of dates takes few. But later blocks must not fail a question.
             let ahead = (2 * known.end).min(trace.view.log.watermark_end()).max(end);
-            let known = match known.extended(&trace, ahead).await {
-                Err(_) if ahead > end => known.extended(&trace, end).await?,
+            let known = match extended(known.clone(), &trace, ahead).await {
+                Err(_) if ahead > end => extended(known, &trace, end).await?,
                 known => known?,
             };
+            let known = compute(known.bytes(), TokenRange::ALL, move || known.compacted()).await;
             fund.known.lock().clone_from(&known);
             // One that the cache refused would be traced again for each question, and never be ready.
-            let bytes = size_of::<(Terms, Fund)>() + size_of_val(&*known.crossings).min(all.capacity() as usize / 4);
+            let bytes = size_of::<(Terms, Fund)>() + known.bytes().min(all.capacity() as usize / 4);
             all.insert(terms, (fund, bytes));
             Ok(known)
         });
@@ -103,59 +98,79 @@ impl Traced {
     }
 }
 
-/// A subject's overdrawn assets: those in which a wallet is below zero at the end of one of some blocks, while it is owned.
+/// A subject's overdrawn assets: those in which a wallet opens or closes a period below zero, or joins or leaves in it so.
 #[derive(Clone)]
 pub struct Overdrafts {
     definition: Arc<Definition>,
-    blocks: [Height; 2],
-    crossings: Arc<[Crossing]>,
+    /// It is empty for the balances at one block.
+    period: Span,
+    known: Known,
 }
 
 impl Overdrafts {
     /// In order, from `first` on.
     pub fn from(&self, first: Asset) -> impl Iterator<Item = Asset> {
-        self.among(&self.crossings[self.crossings.partition_point(|it| it.asset < first)..])
+        self.among(move |all| &all[all.partition_point(|it| it.asset < first)..])
     }
 
     pub fn within(&self, shard: TokenRange) -> impl Iterator<Item = Asset> {
-        let rest = &self.crossings[..self.crossings.partition_point(|it| !shard.is_below(&it.asset.token))];
-        let own = self.among(&rest[rest.partition_point(|it| !shard.has(&it.asset.token))..]);
+        let own = self.among(move |all| {
+            let rest = &all[..all.partition_point(|it| !shard.is_below(&it.asset.token))];
+            &rest[rest.partition_point(|it| !shard.has(&it.asset.token))..]
+        });
         own.filter(move |asset| shard.has_items || asset.token_id.is_none())
     }
 
     /// Of one token with all its items, or of one item.
     pub fn of(&self, only: Asset) -> impl Iterator<Item = Asset> {
-        let rest = &self.crossings[self.crossings.partition_point(|it| it.asset < only)..];
-        self.among(&rest[..rest.partition_point(|it| only.includes(&it.asset))])
+        self.among(move |all| {
+            let rest = &all[all.partition_point(|it| it.asset < only)..];
+            &rest[..rest.partition_point(|it| only.includes(&it.asset))]
+        })
     }
 
     pub fn has(&self, asset: Asset) -> bool {
         self.of(asset).next() == Some(asset)
     }
 
-    fn among<'a>(&'a self, crossings: &'a [Crossing]) -> impl Iterator<Item = Asset> {
-        let is_overdrawn = |own: &&[Crossing]| {
-            let is_below_zero = |block| own.partition_point(|it| it.block <= block) % 2 == 1;
-            self.blocks.into_iter().any(|block| is_below_zero(block) && self.definition.owns(own[0].wallet, block))
+    fn among(&self, part: impl Fn(&[Crossing]) -> &[Crossing] + Copy) -> impl Iterator<Item = Asset> {
+        let (mut crossings, mut blocks) = (self.known.select(part).peekable(), Vec::new());
+        let of_balance = move || {
+            let &&Crossing { asset, wallet, .. } = crossings.peek()?;
+            blocks.clear();
+            let own = crossings.peeking_take_while(|it| (it.asset, it.wallet) == (asset, wallet));
+            blocks.extend(own.map(|it| it.block));
+            let is_below_zero = |end| blocks.partition_point(|&block| block < end) % 2 == 1;
+            Some(self.judged_before(wallet).any(is_below_zero).then_some(asset))
         };
-        let of_balances = crossings.chunk_by(|a, b| (a.asset, a.wallet) == (b.asset, b.wallet));
-        of_balances.filter(is_overdrawn).map(|own| own[0].asset).dedup()
+        std::iter::from_fn(of_balance).flatten().dedup()
+    }
+
+    /// The blocks just before which the wallet's balance enters one of the subject's figures.
+    fn judged_before(&self, wallet: Address) -> impl Iterator<Item = Height> {
+        let is_owned = move |end: &Height| end.checked_sub(1).is_some_and(|last| self.definition.owns(wallet, last));
+        let edges = self.definition.stakes_on(wallet).flat_map(|it| [it.from_block, end_of(it)]);
+        let ends = [self.period.start, self.period.end].into_iter().filter(is_owned);
+        ends.chain(edges.filter(|&edge| self.period.contains(edge)))
     }
 }
 
 impl Holdings {
-    /// Those at the bound, and just before `from_block` if there is one. A lone wallet has none that its balances do not show.
+    /// Those at the bound, or of the period from `from_block` through it. The figures of a lone wallet that neither joins nor
+    /// leaves hide none.
     pub(crate) async fn overdrafts(
         &self,
         as_of: &AsOf,
         definition: &Arc<Definition>,
         from_block: Option<Height>,
     ) -> Result<Overdrafts, HoldingsError> {
-        let blocks = [from_block.and_then(|first| first.checked_sub(1)).unwrap_or(as_of.block), as_of.block];
-        let with = |crossings| Overdrafts { definition: definition.clone(), blocks, crossings };
+        let end = as_of.block + 1;
+        let period = Span::new(from_block.map_or(end, |first| first.min(end)), end);
+        let with = |known| Overdrafts { definition: definition.clone(), period, known };
         let wallet = |stake: Option<&ledger::Ownership>| -> Option<Address> { stake.map(|it| it.wallet) };
-        if wallet(definition.stakes.first()) == wallet(definition.stakes.last()) {
-            return Ok(with(Arc::default()));
+        let is_lone = wallet(definition.stakes.first()) == wallet(definition.stakes.last());
+        if is_lone && !definition.edges().any(|edge| period.contains(edge)) {
+            return Ok(with(Known::default()));
         }
         let trace = Trace {
             accounts: self.gatherer.accounts.clone(),
@@ -163,7 +178,7 @@ impl Holdings {
             definition: definition.clone(),
             rules: Rules::new(&as_of.view, as_of.tokens, as_of.decoder)?,
         };
-        let (end, certified, limits) = (as_of.block + 1, as_of.view.log.watermark_end(), self.gatherer.limits);
+        let (certified, limits) = (as_of.view.log.watermark_end(), self.gatherer.limits);
         let not_ready = || HoldingsError::NotReady(definition.name.to_string());
         let known = self.traced.through(&trace, end.min(certified)).boxed();
         let known = match definition.stakes.len() >= limits.shared_stakes {
@@ -172,11 +187,10 @@ impl Holdings {
         };
         let known = known.map_err(|error| if let HoldingsError::NotReady(_) = error { not_ready() } else { error })?;
         if end <= certified {
-            return Ok(with(known.crossings));
+            return Ok(with(known));
         }
         // A later question may have come further, on another branch than this view's.
-        let crossings = known.crossings.iter().copied().filter(|it| it.block < certified).collect();
-        Ok(with(Known { end: certified, crossings }.extended(&trace, end).await?.crossings))
+        Ok(with(extended(known.below(certified), &trace, end).await?))
     }
 }
 

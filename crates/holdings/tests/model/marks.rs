@@ -20,8 +20,8 @@ pub fn check_rows(naive: &Naive, block: Height, balances: &Balances, statement: 
     assert!(balances.holdings.iter().all(|row| row.label.negative == overdrawn.contains(&row.asset())));
     assert_eq!(balances.warnings.negative_balances, overdrawn.len() as u64);
     overdrawn.extend(statement.from_block.checked_sub(1).into_iter().flat_map(|before| naive.overdrawn(before)));
+    overdrawn.extend(naive.carried_below_zero(statement.from_block, block));
     for line in &statement.lines {
-        overdrawn.extend((line.joined.is_negative() || line.left.is_negative()).then(|| line.asset()));
         assert_eq!(line.label.negative, overdrawn.contains(&line.asset()), "{line:?}");
     }
     assert_eq!(statement.warnings.negative_balances, overdrawn.len() as u64);
@@ -68,6 +68,8 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         ("one", vec![owns(ONE, 0, None)]),
         ("both", vec![owns(ONE, 0, None), owns(TWO, 0, None)]),
         ("joining", vec![owns(ONE, 30, None), owns(TWO, 0, None)]),
+        ("leaving", vec![owns(ONE, 0, Some(30)), owns(TWO, 0, Some(50))]),
+        ("arriving", vec![owns(ONE, 30, None), owns(TWO, 25, None)]),
         ("minting", vec![owns(Address::ZERO, 0, Some(40)), owns(ONE, 0, None)]),
     ];
     world.ledger.apply(Command::ImportFunds(funds.map(|(name, all)| (name.into(), all)).into())).unwrap();
@@ -112,6 +114,10 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         ("one", 30, 70, true, &[false]),
         ("one", 0, 70, false, &[false, true, false]),
         ("joining", 10, 70, true, &[true, false]),
+        ("leaving", 10, 70, true, &[false, true, false]),
+        ("leaving", 31, 70, false, &[false]),
+        ("arriving", 10, 70, true, &[false, true, false]),
+        ("arriving", 10, 29, false, &[false]),
         ("both", 0, 70, false, &[false; 4]),
         ("both", 60, 70, true, &[false]),
         ("both", 10, 59, true, &[false]),

@@ -138,6 +138,15 @@ impl<'a> Naive<'a> {
         balances.filter(|(_, amount)| amount.is_negative()).map(|(asset, _)| asset).collect()
     }
 
+    /// The assets in which a wallet joins or leaves below zero, from block `first` through `last`.
+    pub fn carried_below_zero(&self, first: Height, last: Height) -> BTreeSet<Asset> {
+        let of_block = |block: Height| {
+            let wallets = &self.owned(block - 1) ^ &self.owned(block);
+            wallets.into_iter().flat_map(move |wallet| self.balances(&[wallet].into(), block))
+        };
+        (first.max(1)..=last).flat_map(of_block).filter(|(_, amount)| amount.is_negative()).map(|it| it.0).collect()
+    }
+
     pub fn opening(&self, first: Height) -> BTreeMap<Asset, Amount> {
         first.checked_sub(1).map(|before| self.holdings(before)).unwrap_or_default()
     }

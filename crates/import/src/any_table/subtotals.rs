@@ -3,7 +3,7 @@
 //! Among many round amounts, some add up by chance. So in a long table a sum needs many digits, or the subtotals must have most rows.
 
 use super::column::Written;
-use super::totals::could_show;
+use super::totals::{could_show, speaks_of_a_total};
 use admission::Metered;
 
 /// A subtotal of more rows is found only if they begin at the top, or below another total or a section's name.
@@ -107,21 +107,27 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
         }
         let adding_up = |sums: &Sums, is_whole: bool| {
             let shown = numbers.iter().zip(&sums.0).filter(|(it, sum)| it.shows(row, **sum));
-            let (column, sum) = shown.max_by_key(|(_, sum)| sum.terms)?;
+            let (column, sum) = shown.max_by_key(|(it, sum)| (sum.terms, it.is_telling(row)))?;
             let texts = || columns.iter().filter(|it| !it.has_figures()).map(|it| (it.text(row - 1), it.text(row)));
             // As `Oak Total` does below `Oak`.
-            let names_group = texts().any(|(above, own)| !above.is_empty() && own != above && has_words(own, above));
+            let extensions = || texts().filter_map(|(above, own)| added_words(own, above));
+            // `Oak II` may well have the figure of `Oak`.
+            let names_group = extensions().any(|added| sum.terms > 1 || speaks_of_a_total(added));
+            let is_called_total = texts().any(|(above, own)| own != above && speaks_of_a_total(own));
             let lacks_text = texts().any(|(above, own)| !above.is_empty() && own.is_empty());
             // A year or a price is repeated, and not added up.
             let fits = |(it, sum): (&Numbers, &Sum)| {
                 [0.0, it.values[row - 1]].contains(&it.values[row]) || it.shows(row, *sum)
             };
             let fits_in_all = !are_serial && numbers.iter().zip(&sums.0).all(fits);
-            let is_telling = labelled.len() <= SHORT_ROWS || (sum.terms > 1 && column.is_telling(row));
+            // With so many digits, it does not matter what the other columns have, such as an average.
+            let is_beyond_chance = sum.terms > 1 && column.is_telling(row);
+            let is_telling = labelled.len() <= SHORT_ROWS || is_beyond_chance;
             // A running sum of both signs comes back to the same values again and again.
             let is_likely = is_telling || (is_whole && sum.gross == sum.value.abs());
             let subtotal = Subtotal { row, column: &column.column.name, terms: sum.terms, is_telling };
-            (names_group || (is_likely && sum.terms > 1 && (lacks_text || fits_in_all))).then_some(subtotal)
+            let looks_like_one = sum.terms > 1 && (lacks_text || is_called_total || fits_in_all);
+            (names_group || is_beyond_chance || (is_likely && looks_like_one)).then_some(subtotal)
         };
         let is_left_to_ends = |start: usize| row == last && start <= first;
         near.clear();
@@ -142,9 +148,9 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
     found.into_iter().filter(|it| it.is_telling || have_most_rows).map(|it| (it.row, it.column.into())).collect()
 }
 
-/// Whether `text` begins or ends with the whole words of `part`.
-fn has_words(text: &str, part: &str) -> bool {
-    let is_apart = |next: Option<char>| next.is_some_and(|it| !it.is_alphanumeric());
-    text.strip_prefix(part).is_some_and(|rest| is_apart(rest.chars().next()))
-        || text.strip_suffix(part).is_some_and(|rest| is_apart(rest.chars().next_back()))
+/// The rest of `text`, if it begins or ends with the whole words of `part`.
+fn added_words<'a>(text: &'a str, part: &str) -> Option<&'a str> {
+    let is_apart = |next: Option<char>| !part.is_empty() && next.is_some_and(|it| !it.is_alphanumeric());
+    let after = text.strip_prefix(part).filter(|rest| is_apart(rest.chars().next()));
+    after.or_else(|| text.strip_suffix(part).filter(|rest| is_apart(rest.chars().next_back())))
 }

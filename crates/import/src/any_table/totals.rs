@@ -15,6 +15,9 @@ use admission::Metered;
 /// The labels that mark a total whatever its figures.
 const LABELS: [&str; 6] = ["total", "totals", "subtotal", "grand total", "total result", "gesamtergebnis"];
 
+/// Beside a group's name, these mark its total too.
+const WORDS: &str = "sum result ergebnis summe gesamt totale totaal somme 合計 集計 汇总 итог";
+
 /// How many more lines a refusal names.
 const NAMED_LINES: usize = 10;
 
@@ -34,6 +37,12 @@ pub struct Totals {
 
 pub fn is_label(text: &str) -> bool {
     LABELS.iter().any(|label| same_words(label, text))
+}
+
+/// Whether a word of `text` is one for a total, as in `Europe Total`.
+pub fn speaks_of_a_total(text: &str) -> bool {
+    let is_for_a_total = |word: &str| is_label(word) || WORDS.split(' ').any(|it| same_words(it, word));
+    text.split(|c: char| !c.is_alphanumeric()).any(is_for_a_total)
 }
 
 /// `lines` has that of each row. It fails if they cannot be told from ordinary rows.

@@ -126,8 +126,9 @@ pub(super) fn check_outside_text<const N: usize>(
     let doubt = "could change what the books mean. It stands in a comment, a text box, or the page's header or footer";
     Ignored::by(options).check(remarks, doubt)?;
     let scales = header.scales.iter().map(|it| (header.row.line, it.clone()));
-    Ignored::by(options)
-        .check(scales, "may give the amounts a scale. It is the sheet's name, or stands on another sheet")?;
+    let or_a_date = if options.doubts_other_sheets() { " or another date" } else { "" };
+    let doubt = format!("may give the amounts a scale{or_a_date}. It is the sheet's name, or stands on another sheet");
+    Ignored::by(options).check(scales, &doubt)?;
     let names = options.file_names.iter().filter(|it| states_a_scale(it)).map(|it| (header.row.line, it.clone()));
     Ignored::by(options).check(names, "may give the amounts a scale. It is a file's name")?;
     let formats = header.formats.iter().filter(|format| !format.only_adds_a_unit(|word| tokens.knows(word)));

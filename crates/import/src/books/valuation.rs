@@ -6,9 +6,11 @@ use crate::beside::{OF_EXCLUDED, OF_PRICES};
 use crate::cell::{self, Cell, argument, quoted};
 use crate::dates::Written;
 use crate::header::{Column, Holds, is_unit, same_words};
-use crate::number::{Mark, Notation, Number, TOO_LONG};
+use crate::number::{Mark, Notation, Number, TOO_LONG, is_digits};
 use crate::quantities::is_currency;
 use crate::table::read_rows;
+use crate::unread::{Ignored, says_something};
+use crate::workbook::NumberFormat;
 use crate::{ImportError, Options, Unused, may_be_day, states_a_scale};
 use corvid::Asset;
 use foldhash::{HashMap, HashSet};
@@ -54,7 +56,8 @@ pub fn prices(
     })?;
     let titles = super::titles::Titles::about(["price", "prices"].into_iter());
     let is_harmless = |_, text: &str| titles.days_in(text).is_some_and(|days| days.is_empty());
-    header.scales.retain(|text| !is_harmless(header.row.line, text));
+    let is_of_day = |named: &String| day.is_some_and(|day| may_be_day(named, day));
+    header.scales.retain(|text| !titles.days_in(text).is_some_and(|days| days.iter().all(is_of_day)));
     let [.., date_heading, heading] = header.texts(&header.row);
     super::check_outside_text(&header, options, is_harmless, std::iter::empty(), lists)?;
     let (mut tokens, mut prices) = (TokenNames::new(lists), HashMap::default());
@@ -71,28 +74,54 @@ pub fn prices(
             _ => Ok(()),
         }
     })?;
+    check_formats(&header.formats, [currency_in(heading), first_currency.as_deref()], options)?;
     Ok(prices)
+}
+
+/// The currencies in the prices' number `formats` must be one, and that which is `stated` elsewhere.
+fn check_formats(formats: &[NumberFormat], stated: [Option<&str>; 2], options: &Options) -> Result<(), ImportError> {
+    let ignored = Ignored::by(options);
+    let heeded = || formats.iter().filter(|it| !ignored.has(&it.name()));
+    let mut known = Vec::from_iter(stated.into_iter().flatten().filter(|it| says_something(it)));
+    let others = heeded().filter(|format| {
+        format.words().any(|word| {
+            let differs = known.iter().any(|other| !may_be_same_currency(word, other));
+            known.extend((!differs && !known.contains(&word)).then_some(word));
+            differs
+        })
+    });
+    let doubt = "shows another currency than the heading, the column of currencies or another price does";
+    ignored.check(others.map(|it| (it.line, it.name())), doubt)
+}
+
+/// That which the prices' `heading` ends in.
+fn currency_in(heading: &str) -> Option<&str> {
+    let rest = heading.trim_matches(|it: char| !it.is_alphanumeric() && !is_unit(it));
+    if rest.ends_with('$') { Some("$") } else { rest.get(rest.len().saturating_sub(3)..).filter(|it| is_currency(it)) }
+}
+
+/// A sign may stand for several currencies.
+fn may_be_same_currency(a: &str, b: &str) -> bool {
+    let stands_for = |sign: &str, code: &str| match sign {
+        "$" => code.contains('$') || (code.len() == 3 && code.ends_with('D')) || same_words(code, "usd"),
+        "US$" => is_same_currency(code, "USD"),
+        "€" => is_same_currency(code, "EUR"),
+        "£" => is_same_currency(code, "GBP"),
+        "¥" | "￥" => ["JPY", "CNY"].contains(&code),
+        _ => false,
+    };
+    is_same_currency(a, b) || stands_for(a, b) || stands_for(b, a)
 }
 
 /// A row's currency must be that of the `first` row, and any that the prices' `heading` ends in.
 fn check_currency(currency: Cell, first: &str, heading: &str) -> Result<(), String> {
-    let code = |text| match text {
-        "US$" => "USD",
-        "€" => "EUR",
-        "£" => "GBP",
-        other => other,
-    };
-    let is_dollar = |text: &str| text.contains('$') || (text.len() == 3 && text.ends_with('D'));
-    let rest = heading.trim_matches(|it: char| !it.is_alphanumeric() && !is_unit(it));
-    let fits = match rest.get(rest.len().saturating_sub(3)..).filter(|it| is_currency(it)) {
-        _ if currency.is_nil() => true,
-        _ if rest.ends_with('$') => is_dollar(currency.text) || same_words(currency.text, "usd"),
-        Some(headed) if currency.text == "$" => same_words(headed, "usd"),
-        headed => headed.is_none_or(|headed| is_same_currency(headed, code(currency.text))),
-    };
+    let fits =
+        currency.is_nil() || currency_in(heading).is_none_or(|headed| may_be_same_currency(headed, currency.text));
+    // As in `USD x1000`. Digits alone are a currency's number.
+    let has_factor = currency.text.contains(char::is_numeric) && !is_digits(currency.text);
     if !is_same_currency(first, currency.text) {
         Err(currency.complaint("is not that of the lines above: give all prices in one"))
-    } else if states_a_scale(currency.text) {
+    } else if has_factor || states_a_scale(currency.text) {
         Err(currency.complaint("gives the prices a scale: write each in full"))
     } else if !fits {
         Err(currency.complaint(&format!("is not that of the heading {}: correct one of them", quoted(heading))))

@@ -23,7 +23,6 @@ pub struct NumberFormat {
     code: String,
     /// Whether its digits and sign alone make another number.
     alters: bool,
-    /// What it adds to the digits.
     words: Vec<String>,
 }
 
@@ -56,6 +55,11 @@ impl NumberFormat {
     /// By which the user can have it ignored.
     pub fn name(&self) -> String {
         format!("number format {}", self.code)
+    }
+
+    /// What it adds to the digits.
+    pub fn words(&self) -> impl Iterator<Item = &str> {
+        self.words.iter().map(String::as_str)
     }
 
     /// Whether it shows the amount as it is, beside a currency or a token's symbol.

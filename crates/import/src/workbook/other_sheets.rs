@@ -2,7 +2,7 @@
 
 use super::{MAX_SHEETS, Workbook};
 use crate::cell::quoted;
-use crate::header::{Column, Header, Nearest};
+use crate::header::{Column, Header, Holds, Nearest};
 use crate::scales::statements;
 use crate::table::{Row, Rows};
 use crate::unread::says_something;
@@ -13,6 +13,9 @@ use std::collections::BTreeSet;
 
 /// So many rows of each other sheet are looked at. A later note speaks of that sheet's own rows.
 const COVER_ROWS: usize = 200;
+
+/// A sheet's name with fewer, such as `Sheet12`, is taken to have no date.
+const DATE_DIGITS: usize = 3;
 
 impl Workbook<'_> {
     /// What states a scale in the name of the sheet that is `read`, or on another sheet.
@@ -38,7 +41,8 @@ impl Workbook<'_> {
         Ok(found)
     }
 
-    /// All that the other sheets say, whatever its words, but for the rows of other tables with these `columns`.
+    /// All that the other sheets say, whatever its words, but for the rows of other tables with these `columns`. Also the name of
+    /// the sheet that is `read`, if it may give a scale or a date.
     pub(super) fn text_around<const N: usize>(
         &mut self,
         read: &str,
@@ -53,19 +57,21 @@ impl Workbook<'_> {
             ))
         };
         let others = self.xlsx.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet && it.name != read);
-        let (mut found, mut row) = (Vec::from_iter(statements(read)), Row::default());
+        let may_have_date = read.matches(char::is_numeric).count() >= DATE_DIGITS;
+        let mut found = if may_have_date { vec![read.into()] } else { Vec::from_iter(statements(read)) };
+        let mut row = Row::default();
         for (nth, name) in Vec::from_iter(others.map(|it| it.name.clone())).into_iter().enumerate() {
             if nth == MAX_SHEETS {
                 return Err(too_much(&name));
             }
             found.extend(self.remarks(&name));
-            if let Some(header) = Header::find(&mut self.sheet(&name)?, columns, options, &mut Nearest::default())? {
-                found.extend(header.titles.iter().map(Row::joined));
-                continue;
-            }
+            let header = Header::find(&mut self.sheet(&name)?, columns, options, &mut Nearest::default())?;
             let mut sheet = self.sheet(&name)?;
             while sheet.next(&mut row)? {
-                found.extend((!row.is_blank()).then(|| row.joined()));
+                match header.as_ref().is_some_and(|header| is_of_table(&row, header, columns)) {
+                    true => found.extend(row.values().flat_map(statements)),
+                    false => found.extend((!row.is_blank()).then(|| row.joined())),
+                }
                 if found.len() > COVER_ROWS {
                     return Err(too_much(&name));
                 }
@@ -74,4 +80,12 @@ impl Workbook<'_> {
         found.retain(|text| says_something(text));
         Ok(found)
     }
+}
+
+/// Whether `row` is the `header` or one of its rows, and no note. A row with no amount has only single words, such as a symbol.
+fn is_of_table<const N: usize>(row: &Row, header: &Header<N>, columns: &[Column; N]) -> bool {
+    let mut amounts = columns.iter().zip(header.places).filter(|it| it.0.holds == Holds::Amounts).flat_map(|it| it.1);
+    let is_full = row.values().nth(1).is_some() && amounts.any(|place| !row.text(place).is_empty());
+    let is_note = !is_full && row.values().any(|it| it.contains(' '));
+    row.line >= header.row.line && row.width() <= header.width && !is_note
 }

@@ -336,6 +336,24 @@ fn a_row_that_is_the_sum_of_those_just_above_it_needs_the_users_choice() {
 }
 
 #[test]
+fn a_row_that_repeats_a_figure_under_a_longer_name_is_no_total() {
+    for name in ["USDC.e", "USDC II", "Bridged USDC"] {
+        assert!(totals(&format!("token,price\nGOLD,7\nUSDC,1\n{name},1\nLEAD,4")).is_empty(), "{name}");
+    }
+    for name in ["USDC Total", "Summe USDC", "USDC (subtotal)"] {
+        assert_eq!(totals(&format!("token,price\nGOLD,7\nUSDC,1\n{name},1\nLEAD,4")), [4], "{name}");
+    }
+}
+
+#[test]
+fn a_subtotal_is_found_beside_an_average() {
+    for rows in ["Oak,100,5 Elm,300,9 Nordic_Total,400,8", "Oak,731.08,5 Elm,55.41,9 Nordic,786.49,5.3"] {
+        let file = format!("fund,value,price\nAsh,7,2\n{}\nYew,4,1", rows.replace(' ', "\n"));
+        assert_eq!(totals(&file), [5], "{rows}");
+    }
+}
+
+#[test]
 fn several_subtotals_are_dropped_only_if_a_labelled_total_shows_that_they_are_none_of_its_terms() {
     let groups = "fund,asset,value\nOak,A,900\nOak,B,350\nOak Total,,1250\nYew,A,70\nYew Total,,70";
     assert_eq!(totals(&format!("{groups}\nGrand Total,,1320")), [4, 6, 7]);

@@ -236,7 +236,7 @@ fn a_prices_currency_is_that_of_its_heading_and_has_no_scale() {
     {
         assert_eq!(read(heading, currency), Ok(1), "{heading} {currency}");
     }
-    for currency in ["kUSD", "USD millions"] {
+    for currency in ["kUSD", "USD millions", "EUR x100", "1000 JPY"] {
         assert_refused(read("Price", currency), 2, "a scale");
     }
 }

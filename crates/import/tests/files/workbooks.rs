@@ -503,3 +503,45 @@ fn a_conditional_format_that_scales_an_amount_is_refused_until_it_is_named() {
         assert_eq!(amounts(books(file)), ["900"]);
     }
 }
+
+#[test]
+fn the_currency_in_a_prices_format_is_that_of_the_others_and_of_its_table() {
+    let read = |code, head: &str, currency: &str, options: &Options| {
+        prices(&formatted(code, &format!("token|{head}|currency\nCASH|@|{currency}")), options)
+    };
+    for (code, head, currency) in
+        [("[$€-407]0", "Price USD", ""), ("0 \"CHF\"", "price", "EUR"), ("\"$\"0;-0 \"ETH\"", "price", "")]
+    {
+        assert_refused(read(code, head, currency, &Options::default()), 2, "shows another currency");
+        assert_eq!(read(code, head, currency, &naming(&format!("prices:number format {code}"))), Ok(1));
+    }
+    for (code, head, currency) in
+        [("\"$\"0;(\"$\"0)", "Price USD", "USD"), ("[$€-407]0", "price", "EUR"), ("0 \"CHF\"", "price", "")]
+    {
+        assert_eq!(read(code, head, currency, &Options::default()), Ok(1), "{code}");
+    }
+}
+
+#[test]
+fn a_note_beside_another_table_of_prices_must_be_named() {
+    let first = Options { sheet: Some("prices:S1".into()), ..Options::default() };
+    let with = |rest: &str| {
+        prices(&workbook(&[sheet("token|price\nCASH|#2"), sheet(&format!("token|price\nCASH|#3{rest}"))]), &first)
+    };
+    for rest in ["\nThree digits are left out", "\n|Per 100 tokens", "||Stale", "\nUnit|USD thousands"] {
+        assert_refused(with(rest), 1, "stands on another sheet");
+    }
+    assert_eq!(with("\nGOLD\nLEAD|N/A\nWrapped tin|#4"), Ok(1));
+}
+
+#[test]
+fn a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds() {
+    let read = |name: &str, options: &Options| prices(&edited(&[sheet("token|price\nCASH|#2")], "S1", name), options);
+    for name in ["Closing 30 Jun 2021", "2025-11-30", "px_20240101"] {
+        assert_refused(read(name, &Options::default()), 1, "another date");
+        assert_eq!(read(name, &naming(&format!("prices:{name}"))), Ok(1));
+    }
+    for name in ["Prices 1 Dec 2025", "2025-12-01", "Sheet12", "Vendor"] {
+        assert_eq!(read(name, &Options::default()), Ok(1), "{name}");
+    }
+}

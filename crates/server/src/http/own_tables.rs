@@ -79,9 +79,16 @@ impl OwnTables {
         })
     }
 
+    /// A refusal names every table that has a fault, since the option that it advises may then be given for all.
     pub fn read(self) -> Result<(Vec<Extra>, Summaries)> {
-        let (tables, summaries) = self.0.into_iter().map(Decoded::read).collect::<Result<_>>()?;
-        Ok((tables, Summaries(summaries)))
+        let mut refusals = Vec::new();
+        let read = |table: Decoded| table.read().map_err(|refusal| refusals.push(refusal)).ok();
+        let (tables, summaries) = self.0.into_iter().filter_map(read).unzip();
+        let joined = |all: ApiError, next: ApiError| match [all.code, next.code] {
+            ["invalid", "invalid"] => ApiError::invalid(format!("{}. Also, {}", all.message, next.message)),
+            _ => all,
+        };
+        refusals.into_iter().reduce(joined).map_or(Ok((tables, Summaries(summaries))), Err)
     }
 }
 

@@ -102,6 +102,58 @@ async fn a_funds_sum_hides_no_wallets_negative_balance() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_that_leaves_below_zero_is_warned_of_and_replayed() -> Result<()> {
+    let world = world().await?;
+    let (site, [owing, other]) = (&world.turn.site, [0xa1, 0xa2].map(address));
+    let holds = format!("Elm,{owing},0,220\nElm,{other},0,230\nYew,{owing},0,220");
+    site.write("funds.csv", &format!("fund,wallet,from_block,to_block\n{holds}"))?;
+    ask(&world, "funds import funds.csv")?;
+    for fund in ["Elm", "Yew"] {
+        site.write("rows.csv", &format!("fund,date,token,amount\n{fund},2020-01-01,OWED,1"))?;
+        for question in [&format!("{fund} --statement"), "--transactions rows.csv --unit tokens"] {
+            for (period, is_warned) in [("150 --at 255", true), ("150 --at 199", false), ("220 --at 255", false)] {
+                let warnings = certified(&world, &format!("{question} --after {period}")).await?;
+                assert_eq!(warnings.contains("Negative balances: 2."), is_warned, "{question} {period}: {warnings}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restated_sum_hides_no_wallets_negative_balance() -> Result<()> {
+    let world = world().await?;
+    let (site, [owing, other]) = (&world.turn.site, [0xa1, 0xa2].map(address));
+    site.write("funds.csv", &format!("fund,wallet\nElm,{other}"))?;
+    ask(&world, "funds import funds.csv")?;
+    ask(&world, "period close Year --at 205")?;
+    site.write("funds.csv", &format!("fund,wallet\nElm,{other}\nElm,{owing}"))?;
+    ask(&world, "funds import funds.csv")?;
+    for (option, figures) in [("", &["closing true"][..]), (" --statement", &["out false", "closing true"])] {
+        let found = reply(&world, &format!("period diff Year Elm{option}"))?;
+        let words = |row: &Value| format!("{} {}", row["figure"], row["negative"] == true).replace('"', "");
+        let rows = found["restatements"].as_array().into_iter().flatten();
+        assert_eq!(Vec::from_iter(rows.map(words)), figures.repeat(2));
+        assert!(found["warnings"].to_string().contains("Negative balances: 2."), "{found}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_names_every_table_that_would_lose_a_row_by_its_advice() -> Result<()> {
+    let world = world().await?;
+    world.turn.site.write("costs.csv", "desk,value\nNorth,4\nSouth,9\nTotal,13")?;
+    world.turn.site.write("caps.csv", "desk,value\nNorth,10\nSouth,20\nEast,30\nWest,5")?;
+    world.turn.site.write("query.sql", "select sum(value) from caps")?;
+    let question = "sql --file query.sql --table costs=costs.csv --table caps=caps.csv";
+    let refusal = reply(&world, question).err().map(|it| it.to_string()).unwrap_or_default();
+    assert!(["costs: line 4", "caps: line 4"].iter().all(|it| refusal.contains(it)), "{refusal}");
+    let chosen = reply(&world, &format!("{question} --total-row drop --total-row caps=keep"))?;
+    assert_eq!(chosen["rows"], json!([["65"]]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_row_of_a_sum_loosens_the_rounding_of_another() -> Result<()> {
     let world = world().await?;
     let options = "books.csv --unit tokens --at 255 --places 0 --sum-wallets";
