@@ -3,7 +3,9 @@
 use crate::{Amount, AsOf, Books, Break, BreakKind, Holdings, HoldingsError, Reconciliation, unbounded};
 use admission::Account;
 use corvid::{Address, Asset};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use ledger::Ownership;
 use reconciliation::{Assessed, Materiality, Parts, Rounding, Valuation, Worth};
 
 /// What a price and a value add to a break, with their JSON.
@@ -32,14 +34,8 @@ impl Reconciliation {
                     _ if is_qualitative => None,
                     Some(_) => Some(Parts::default()),
                     None => {
-                        holdings
-                            .rounded_terms(
-                                as_of,
-                                row,
-                                &rounding,
-                                books.parts_of(row.asset(), &holds, as_of.block).collect(),
-                            )
-                            .await?
+                        let parts = books.parts_of(row.asset(), &holds, as_of.block).collect();
+                        holdings.rounded_terms((as_of, &holds), row, &rounding, parts).await?
                     }
                 };
                 let (books, chain, decimals) = (&unbounded(row.books), &unbounded(row.chain), row.label.decimals);
@@ -83,7 +79,7 @@ impl Holdings {
     /// The terms whose rounding explains a difference in the sum of some `rows` of the books, if any do.
     async fn rounded_terms(
         &self,
-        as_of: &AsOf,
+        (as_of, holds): (&AsOf, &[Ownership]),
         sum: &Break,
         rounding: &Rounding,
         rows: Vec<(Option<Address>, Amount)>,
@@ -95,15 +91,22 @@ impl Holdings {
         };
         let wallets = Vec::from_iter(rows.iter().filter_map(|it| it.0));
         // The wallets' own balances are read only if their rounding could come to so much.
-        let is_in_reach =
-            wallets.len() > 1 && rounding.is_close(&exact(sum.books), &exact(sum.chain), wallets.len() + 1);
+        let is_in_reach = !wallets.is_empty() && rounding.is_close(&exact(sum.books), &exact(sum.chain), holds.len());
         if let found @ Some(_) = explain(None) {
             return Ok(found);
         } else if !is_in_reach {
             return Ok(None);
         }
-        let mut held = self.balances_of_wallets(as_of, &wallets, sum.asset()).await?;
-        held.push(held.iter().fold(sum.chain, |rest, &it| rest - it));
-        Ok(explain(Some(&Vec::from_iter(held.into_iter().map(exact)))))
+        let held = self.balances_of_wallets(as_of, &wallets, sum.asset()).await?;
+        let with = |more: &[Amount]| explain(Some(&Vec::from_iter(held.iter().chain(more).copied().map(exact))));
+        // One row with no wallet may stand for all the others. Or they have none, since each rounds to zero.
+        let found = with(&[held.iter().fold(sum.chain, |rest, &it| rest - it)]);
+        if found.is_some() || with(&[]).is_none() {
+            return Ok(found);
+        }
+        let named = HashSet::from_iter(wallets);
+        let others = holds.iter().filter(|it| it.covers(as_of.block) && !named.contains(&it.wallet));
+        let others = others.map(|it| it.wallet).unique().collect_vec();
+        Ok(with(&self.balances_of_wallets(as_of, &others, sum.asset()).await?))
     }
 }

@@ -9,9 +9,10 @@ use serde_json::{Value, json};
 use std::process::Command;
 
 const WALLETS: std::ops::Range<u8> = 0xa1..0xc1;
+const NEARLY_EMPTY: std::ops::Range<u8> = 0xd0..0xd8;
 
 /// Of Oak's 32 wallets, the first is at -400 of `OWED` and of `EVEN` from block 200 on. The second has 900 of the one and 400 of
-/// the other. Each has 1.4 of `DUST`. All tokens have one decimal, and are worth 1.
+/// the other. Each has 1.4 of `DUST`, and eight wallets of no fund have 0.4. All tokens have one decimal, and are worth 1.
 async fn world() -> Result<World> {
     let log = |(block, token, from, to, amount)| {
         let topics = [TRANSFER.into(), party(from), party(to)];
@@ -19,7 +20,7 @@ async fn world() -> Result<World> {
     };
     let planted =
         [(100, 1, 0, 0xa2, 9000), (100, 2, 0, 0xa2, 4000), (200, 1, 0xa1, 0xee, 4000), (200, 2, 0xa1, 0xee, 4000)];
-    let dust = WALLETS.map(|wallet| (210, 3, 0, wallet, 14));
+    let dust = WALLETS.map(|wallet| (210, 3, 0, wallet, 14)).chain(NEARLY_EMPTY.map(|wallet| (210, 3, 0, wallet, 4)));
     let turn = Turn::take().await?;
     turn.site.write("logs.jsonl", &String::from_iter(planted.into_iter().chain(dust).map(log)))?;
     let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
@@ -173,6 +174,23 @@ async fn no_row_of_a_sum_loosens_the_rounding_of_another() -> Result<()> {
     assert_eq!(compare(&|wallet| [1 + 25 * first(wallet), 0])?, ["DUST unpriced false"]);
     // The wallets' own balances show that 12.8 were lost in rounding.
     assert_eq!(compare(&|_| [1, 0])?, ["DUST rounding false"]);
+    assert!(!certified(&world, &format!("--books {options}")).await?.contains("Breaks"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rounded_books_need_no_rows_for_the_wallets_that_round_to_zero() -> Result<()> {
+    let world = world().await?;
+    let (site, options) = (&world.turn.site, "books.csv --unit tokens --at 255 --places 0 --sum-wallets");
+    let holds = String::from_iter((0xb1..WALLETS.end).chain(NEARLY_EMPTY).map(|it| format!("\nElm,{}", address(it))));
+    site.write("funds.csv", &format!("fund,wallet{holds}"))?;
+    ask(&world, "funds import funds.csv")?;
+    // The first leaves out a wallet of 1.4 too.
+    for (first, class) in [(0xb2, "DUST unpriced false"), (0xb1, "DUST rounding false")] {
+        let rows = String::from_iter((first..WALLETS.end).map(|it| format!("\nElm,{},DUST,1", address(it))));
+        site.write("books.csv", &format!("fund,wallet,token,amount{rows}"))?;
+        assert_eq!(classes(&reply(&world, &format!("reconcile {options}"))?), [class]);
+    }
     assert!(!certified(&world, &format!("--books {options}")).await?.contains("Breaks"));
     Ok(())
 }
