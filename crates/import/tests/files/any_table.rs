@@ -412,3 +412,8 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
 fn known_issue_a_subtotal_above_its_rows_is_not_seen_without_an_exact_label() {
     assert!(totals("Fund,Value\nEurope,30\nOak,10\nElm,20\nAsia,95\nYew,41\nAsh,54").is_empty());
 }
+
+#[test]
+fn known_issue_a_round_subtotal_beside_an_average_is_not_seen_under_a_bare_label() {
+    assert!(totals("fund,value,price\nAsh,7,2\nOak,100,5\nElm,300,9\nNordic,400,8\nYew,4,1").is_empty());
+}

@@ -545,3 +545,8 @@ fn a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds() {
         assert_eq!(read(name, &Options::default()), Ok(1), "{name}");
     }
 }
+
+#[test]
+fn known_issue_a_currency_in_the_name_of_a_sheet_of_prices_is_not_read() {
+    assert_eq!(prices(&edited(&[sheet("token|Price USD\nCASH|#2")], "S1", "In EUR"), &Options::default()), Ok(1));
+}
