@@ -40,6 +40,11 @@ def show(layout: Layout, out: Path) -> None:
         ]
         print(f"{it['at']:5.0f}", *figures, it["archive"]["waiting_bytes"], _work(it), sep="\t")
 
+    at_work = [len({node for task in _work(it) for node in it["leases"][task]}) for it in statuses]
+    spans = (later["at"] - it["at"] for it, later in itertools.pairwise(statuses))
+    few = sum(span for span, nodes in zip(spans, at_work, strict=False) if nodes < len(layout.nodes) / 2)
+    print(f"\nunder half of the nodes held a lease for {few:.0f} of {end:.0f} s")
+
     finishes = collections.defaultdict[str, dict[str, float]](dict)
     for status in statuses:
         # Later ranges are the tip's.

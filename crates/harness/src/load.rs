@@ -83,7 +83,7 @@ pub struct Plan {
     pub seed: u64,
     /// Each kind's weight.
     pub mix: BTreeMap<Kind, f64>,
-    /// The most questions that are open at once. One that is due beyond that is not asked.
+    /// The most questions that are open at once. One that is due beyond that is not asked, and counts as unanswered.
     pub connections: Option<usize>,
 }
 
@@ -117,6 +117,8 @@ pub struct Sample {
     pub transactions: Vec<String>,
     /// In order. They lie as densely as the events do.
     pub blocks: Vec<u64>,
+    /// Those at which it can judge the first pages of funds and of the busiest wallets.
+    pub paged_blocks: Vec<u64>,
 }
 
 impl Sample {
@@ -124,14 +126,10 @@ impl Sample {
         let mut wallets = oracle.sampled_wallets();
         let sampled = || wallets[wallets.len().saturating_sub(BUSIEST_WALLETS)..].to_vec();
         let busiest = Some(oracle.learnt_wallets()).filter(|learnt| !learnt.is_empty()).unwrap_or_else(sampled);
-        let blocks = Some(oracle.learnt_blocks()).filter(|learnt| !learnt.is_empty());
+        let blocks = oracle.marks_by_events(SAMPLED_BLOCKS);
+        let paged_blocks = Some(oracle.learnt_blocks()).filter(|it| !it.is_empty()).unwrap_or_else(|| blocks.clone());
         wallets.shuffle(&mut rand::rng());
-        Self {
-            wallets,
-            busiest,
-            transactions: oracle.sampled_transactions(),
-            blocks: blocks.unwrap_or_else(|| oracle.marks_by_events(SAMPLED_BLOCKS)),
-        }
+        Self { wallets, busiest, transactions: oracle.sampled_transactions(), blocks, paged_blocks }
     }
 }
 
@@ -210,11 +208,11 @@ struct Asker {
 impl Asker {
     fn send(&self, tasks: &mut JoinSet<()>, turn: usize, question: Question, due: f64) {
         while tasks.try_join_next().is_some() {}
+        let client = &self.clients[turn % self.clients.len()];
         if self.connections.is_some_and(|most| tasks.len() >= most) {
-            return;
+            return self.recorder.leave_unasked(client, question, due);
         }
-        let client = self.clients[turn % self.clients.len()].clone();
-        let (recorder, seen) = (self.recorder.clone(), self.seen.clone());
+        let (client, recorder, seen) = (client.clone(), self.recorder.clone(), self.seen.clone());
         tasks.spawn(async move {
             let certified = match recorder.ask_due(&client, question, due).await {
                 Outcome::Watermark(Some(watermark)) => watermark.block,
@@ -356,7 +354,8 @@ impl Picker {
     }
 
     fn sampled(&mut self, kind: Kind) -> Option<Question> {
-        let (Sample { busiest, transactions, blocks, .. }, rng) = (&self.sample, &mut self.rng);
+        let (Sample { busiest, transactions, blocks, paged_blocks, .. }, rng) = (&self.sample, &mut self.rng);
+        let blocks = if matches!(kind, Kind::FirstHoldings | Kind::BusyWallet) { paged_blocks } else { blocks };
         let (mut at, other) = (*blocks.choose(rng)?, *blocks.choose(rng)?);
         let from = if at == other { 0 } else { at.min(other) + 1 };
         if matches!(kind, Kind::Statement | Kind::Movements) {

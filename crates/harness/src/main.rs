@@ -125,7 +125,7 @@ enum Command {
         /// A file from `harness oracle`.
         #[arg(long)]
         oracle: PathBuf,
-        /// The most blocks to learn them at. A load then asks at those alone.
+        /// The most blocks to learn them at. A load then asks for them at those alone.
         #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u64).range(1..))]
         marks: u64,
         #[arg(long)]

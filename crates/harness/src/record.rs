@@ -17,6 +17,8 @@ use std::time::{Instant, SystemTime};
 
 const VERSION: u32 = 1;
 
+const UNASKED: &str = "it was not asked, since every connection was in use";
+
 /// Seconds since the Unix epoch.
 pub type Time = f64;
 
@@ -71,6 +73,12 @@ pub struct Exchange {
     /// The reply's `Server-Timing` header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<String>,
+}
+
+impl Exchange {
+    pub fn was_asked(&self) -> bool {
+        !matches!(&self.outcome, Outcome::Unanswered(cause) if cause == UNASKED)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +141,12 @@ impl Recorder {
         let url = client.url().into();
         self.push(Entry::Exchange(Exchange { url, question, due, sent, received, outcome: outcome.clone(), timing }));
         outcome
+    }
+
+    /// Records a question that was due while the client had no connection for it.
+    pub fn leave_unasked(&self, client: &Client, question: Question, due: Time) {
+        let (url, outcome, at) = (client.url().into(), Outcome::Unanswered(UNASKED.into()), now());
+        self.push(Entry::Exchange(Exchange { url, question, due, sent: at, received: at, outcome, timing: None }));
     }
 
     /// Asks until the query is answered, or is refused for a reason that will not pass.

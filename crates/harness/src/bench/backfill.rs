@@ -154,6 +154,7 @@ async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result
     let _connecting: JoinSet<_> = clients.iter().cloned().map(open_connections).collect();
     within(BACKFILL_LIMIT, "W to cover history", covered).await?;
     let certified = seconds();
+    eprintln!("W covers history after {certified:.2} s");
     let copied = || async { require(nodes.ask(Client::status).await?.under_replicated == 0, "some lack copies") };
     let copied = async { within(BACKFILL_LIMIT, "every file's copies", copied).await.map(|()| seconds()) };
     let replies = async { ask_all(clients, oracle).await.map(|replies| (replies, seconds())) };

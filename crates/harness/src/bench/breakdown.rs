@@ -12,6 +12,8 @@ const FEW_ROWS: usize = 1000;
 
 const REASONS_SHOWN: usize = 8;
 
+const OUTAGE_SECONDS: f64 = 3.0;
+
 /// The latency of funds' holdings, by the rows that the right answer has.
 pub fn by_size(exchanges: &[&Exchange], oracle: &Oracle) {
     fn asked(exchange: &Exchange) -> Option<(&str, u64)> {
@@ -41,6 +43,17 @@ pub fn worst_second(exchanges: &[&Exchange], start: Time) {
     let worst = seconds(exchanges, start).max_by(|a, b| a.1.quantile(0.99).total_cmp(&b.1.quantile(0.99)));
     if let Some((second, latency)) = worst {
         println!("  the worst second, {second}: {latency}");
+    }
+}
+
+/// The longest time between two answers, if that is an outage.
+pub fn outage(exchanges: &[&Exchange], start: Time) {
+    let answers = exchanges.iter().filter(|it| matches!(it.outcome, Outcome::Answer(_)));
+    let mut times = Vec::from_iter(answers.map(|it| it.received - start));
+    times.sort_by(f64::total_cmp);
+    let longest = times.windows(2).max_by(|a, b| (a[1] - a[0]).total_cmp(&(b[1] - b[0])));
+    if let Some(&[from, to]) = longest.filter(|pair| pair[1] - pair[0] > OUTAGE_SECONDS) {
+        println!("    none was answered from second {from:.1} to {to:.1}");
     }
 }
 

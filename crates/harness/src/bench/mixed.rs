@@ -29,6 +29,9 @@ const MIX: [(Kind, f64); 7] = [
 
 const USERS_ADDED_AT_ONCE: usize = 32;
 
+/// With more open at once, as during a restart, a client that may have 20,000 files would run out of them.
+const CONNECTIONS: usize = 12_000;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -70,7 +73,7 @@ impl Options {
         {
             mix.insert(Kind::Holdings, rate);
         }
-        Plan { rate: mix.values().sum(), mix, seed: rand::random(), ..Plan::default() }
+        Plan { rate: mix.values().sum(), mix, seed: rand::random(), connections: Some(CONNECTIONS), ..Plan::default() }
     }
 }
 
@@ -119,6 +122,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
         println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
         breakdown::time_spent(&group);
+        breakdown::outage(&group, started);
         breakdown::unanswered(group.into_iter());
     }
     let questions = Vec::from_iter(exchanges(&entries).filter(|it| is_timed(it)));

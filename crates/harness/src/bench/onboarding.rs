@@ -29,7 +29,7 @@ const GIANT_TARGET: Duration = Duration::from_secs(5);
 const P99_TARGET: Duration = Duration::from_millis(50);
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-const ANSWER_LIMIT: Duration = Duration::from_secs(300);
+const ANSWER_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -47,6 +47,9 @@ pub struct Options {
     /// Analysts' questions a second.
     #[arg(long, default_value_t = 300.0)]
     rate: f64,
+    /// Adds no ABI beside the funds.
+    #[arg(long)]
+    no_abi: bool,
 }
 
 /// The last node is killed halfway, and takes no questions.
@@ -75,31 +78,30 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         let add = async |client: &Client| {
             client.upload("/v1/abis", &[("name", format!("abi{run}"))], abi.clone().into()).await?.ok()
         };
-        within(ANSWER_LIMIT, "the ABI to be taken", || importer.nodes.ask(add)).await?;
+        if !options.no_abi {
+            within(ANSWER_LIMIT, "the ABI to be taken", || importer.nodes.ask(add)).await?;
+        }
         let kill = async {
             at(0.25).await;
             cluster.and_then(|cluster| cluster.nodes.last()).inspect(|node| node.process.kill());
         };
         let name = format!("giant-{run:08x}");
-        tokio::join!(importer.import(giant_fund, &name), kill).0
+        let waited = tokio::join!(importer.import(giant_fund, &name), kill).0?;
+        println!("the giant of {giant_wallets} wallets answerable after {waited:.2?}");
+        Ok(waited)
     };
     let funds = if oracle.judges_first_pages() { Kind::FirstHoldings } else { Kind::Holdings };
     let mix = [(funds, 1.0 - WALLET_SHARE), (Kind::Wallet, WALLET_SHARE)].into();
     let plan = Plan { rate: options.rate, mix, seed: rand::random(), ..Plan::default() };
     let (mut slowest, mut giant) = (Duration::ZERO, Duration::ZERO);
-    let imports = async {
-        let waits;
-        (waits, giant) = tokio::try_join!(try_join_all((0..options.imports).map(onboard)), others)?;
-        let mut waits = waits.concat();
+    let ordinary = async {
+        let mut waits = try_join_all((0..options.imports).map(onboard)).await?.concat();
         waits.sort_unstable();
         let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
-        println!(
-            "{} imports answerable after: median {median:.2?}, worst {worst:.2?}; the giant of {giant_wallets} wallets {giant:.2?}",
-            waits.len()
-        );
-        slowest = worst;
-        Ok(())
+        println!("{} imports answerable after: median {median:.2?}, worst {worst:.2?}", waits.len());
+        anyhow::Ok(worst)
     };
+    let imports = async { tokio::try_join!(ordinary, others).map(|waits| (slowest, giant) = waits) };
     let started = now();
     let entries = measure(&plan, &target, oracle, imports).await?;
     let [funds, _] = [("other funds", true), ("wallets", false)].map(|(name, of_funds)| {

@@ -163,8 +163,8 @@ async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind
         };
         let (target, start) = (Target::of_oracle(clients, oracle), now());
         let entries = measure(&plan, &target, oracle, super::sleep(options.seconds)).await?;
-        let settled =
-            || exchanges(&entries).filter(|exchange| (seconds / 2.0..seconds).contains(&(exchange.sent - start)));
+        let is_settled = |it: &&Exchange| it.was_asked() && (seconds / 2.0..seconds).contains(&(it.sent - start));
+        let settled = || exchanges(&entries).filter(is_settled);
         let (answered, offered) = (rate(&entries, start, f64::MAX), settled().count() as f64 / (seconds / 2.0));
         let refusals = settled().filter(|exchange| matches!(exchange.outcome, Outcome::Refused { .. }));
         let mut refusals: Vec<_> = refusals.map(|exchange| (exchange.received - exchange.sent) * 1e3).collect();
