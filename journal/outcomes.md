@@ -160,19 +160,19 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| A backup is neither kept nor used for a file of entries that a restore has split | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| After any restore, an older backup gives nothing of a file that has grown | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| `restore` takes an absent query log for an empty one | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| After a restart, `status` vouches for a query log that is only in the spools | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| Two former stores that are off keep a new archive from counting as whole | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| A lost part of the query log fails every later `check` | Open. [A patch](patches/fixes-to-restores-and-backups.patch) has a fix, its test and its entry | | In the patch |
-| Provisional questions about many negative items end a node | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| A statement hides a wallet that leaves below zero | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| `period diff` hides a wallet's negative balance | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| The advice for one table's total drops a row of another | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| A subtotal beside an average is summed | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| A workbook of prices can state another currency, scale or date | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
-| Rounded books get a break for leaving out wallets of dust | Open. [A patch](patches/fixes-to-books-and-negative-wallets.patch) has a fix, its test and its entry | | In the patch |
+| [A backup was neither kept nor used for a file of entries that a restore had split](bugs/split-file-hides-the-backups-entries.md) | Fixed | | `a_backup_is_kept_and_used_for_the_rest_of_a_file_that_a_restore_has_split` |
+| [After any restore, an older backup gave nothing of a file that had grown](bugs/earlier-restore-voids-the-backups-entries.md) | Fixed within 10,000 entries | | `a_backup_from_before_an_earlier_restore_still_gives_the_beginning_of_a_rotten_file` |
+| [`restore` took an absent query log for an empty one](bugs/absent-log-passes-for-an-empty-one.md) | Fixed | | `a_restore_refuses_an_archive_that_lacks_the_end_of_the_query_log_or_all_of_it` |
+| [After a restart, `status` vouched for a query log that was only in the spools](bugs/restart-hides-an-unarchived-log.md) | Fixed | | `an_entry_that_is_overdue_in_the_archive_is_seen_after_a_restart_and_a_new_one_is_no_fault` |
+| [Two former stores that were off kept a new archive from counting as whole](bugs/stopped-former-stores-hold-up-the-archive.md) | Fixed | | `former_stores_that_are_off_are_waited_for_only_while_the_log_lacks_something` |
+| [A lost part of the query log failed every later `check` and `restore`](bugs/lost-part-of-the-log-fails-checks-for-good.md) | Fixed | | `an_object_with_no_copy_fails_checks_until_every_store_has_been_asked_and_stays_named` |
+| [Provisional questions about many negative items ended a node](bugs/crossings-end-a-node.md) | Fixed | [Design](wallets-below-zero.md) | `neither_a_new_block_nor_a_provisional_question_copies_the_earlier_crossings` |
+| [A statement hid a wallet that left below zero](bugs/wallet-leaves-below-zero-unseen.md) | Fixed | [Design](wallets-below-zero.md) | `a_wallet_that_leaves_below_zero_is_warned_of_and_replayed` |
+| [`period diff` hid a wallet's negative balance](bugs/period-diff-hides-a-negative-wallet.md) | Fixed | | `a_restated_sum_hides_no_wallets_negative_balance` |
+| [The advice for one table's total dropped a row of another](bugs/drop-takes-another-tables-row.md) | Fixed | | `a_refusal_names_every_table_that_would_lose_a_row_by_its_advice` |
+| [A subtotal beside an average was summed](bugs/subtotal-beside-an-average.md) | Fixed, but for a round one with a bare label | | `a_subtotal_is_found_beside_an_average` |
+| [A workbook of prices could state another currency, scale or date](bugs/workbook-of-prices-says-more.md) | Fixed, but for some names of sheets and files | | `the_currency_in_a_prices_format_is_that_of_the_others_and_of_its_table` |
+| [Rounded books got a break for leaving out wallets of dust](bugs/omitted-dust-wallets-get-a-break.md) | Fixed | | `rounded_books_need_no_rows_for_the_wallets_that_round_to_zero` |
 | [A mirror on a narrow link is made a relay](bugs/narrow-relay-stalls-others.md) | Open | | None |
 | [Mirrors stay with a member that is behind](bugs/mirrors-stay-with-a-lagging-member.md) | Open | | None |
 | [`status` does not say which node stays behind](bugs/status-names-no-lagging-node.md) | Open | | None |
@@ -198,7 +198,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
 | A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
-| `check` fails for good once the archive is lost past the log's share | Open | | `known_issue_a_check_fails_for_good_once_the_archive_is_lost_past_the_share` |
 | A hung disk stops its whole node | Open | | None |
 | A node that is cut from the bucket holds up new ABIs | Open | | None |
 | Small attachments overrun a small cache | Open | | None |
