@@ -257,3 +257,13 @@ An oracle for 30B events was made in case, in 255 CPU-minutes. That is 510 ns an
 2. **Bytes.** Even 300 s is 92,000 events a second for each core. The nodes sent 314 bytes an event and the bucket took 125, against the limit's 132 and 66, since first runs are stored in full and then merged. They would have to go straight to their owners, and stay out of the bucket.
 3. **Mirrors that fall behind.** That would explain the waits of 8 s and the two slow nodes. It needs a trace of one mirror's relays, which the logs lack.
 4. **The refill after a restore competes with questions** for a bucket that both need.
+
+## The fourth run
+
+The mirrors, the order of merges, the copies of first runs and the restart were changed since, on local processes. Loopback has no tunnels and a dozen nodes have no long tail, so these need the machines again, with a new seed:
+
+1. *How many events a second does a held core make now, and for how long do under half of the nodes have work?*
+2. *Does any node stay behind the ledger, and are the waits of 8 s gone?*
+3. *What do the steps cost whose figures were lost or never taken?* Those are questions at random blocks, the imports, the million-wallet fund's answer, a zone that loses its power, and the time until every kind of question is served after a restart and after a restore.
+
+The script's new steps were first rehearsed on the fewest machines that have three zones.
