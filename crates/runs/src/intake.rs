@@ -1,6 +1,6 @@
 //! Holds the entries of the segments that this node seals or reads, and writes them as runs.
 
-use crate::{Batch, Error, Index, LONGEST_REST, Spans, Upkeep, schedule};
+use crate::{Batch, Config, Error, Index, LONGEST_REST, Spans, Upkeep, schedule};
 use corvid::{B256, Span};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,6 +30,8 @@ struct Held<I: Index> {
     writing: Vec<Claim<I::Family>>,
     /// Whether more entries are being read from the store.
     is_fed: bool,
+    /// The ranges of the present backfill, stored or not, as far as this node has seen it.
+    ranges: usize,
 }
 
 type Claim<Family> = (Family, Span, u64);
@@ -46,12 +48,16 @@ struct Waiting<B> {
 struct Ready {
     batches: usize,
     weight: u64,
+    heaviest: u64,
     is_late: bool,
 }
 
 impl<I: Index> Default for Intake<I> {
     fn default() -> Self {
-        Self { held: Mutex::new(Held { waiting: Vec::new(), writing: Vec::new(), is_fed: false }), news: Notify::new() }
+        Self {
+            held: Mutex::new(Held { waiting: Vec::new(), writing: Vec::new(), is_fed: false, ranges: 0 }),
+            news: Notify::new(),
+        }
     }
 }
 
@@ -179,17 +185,15 @@ impl<I: Index> Upkeep<I> {
             let ready = ready.entry(it.batch.family()).or_default();
             ready.batches += 1;
             ready.weight += it.batch.weight();
+            ready.heaviest = ready.heaviest.max(it.batch.weight());
             ready.is_late |= it.since.elapsed() >= self.config.longest_wait;
         }
+        let stored = ready.values().map(|it| it.batches).max().unwrap_or(0);
+        held.ranges = if is_idle { 0 } else { held.ranges.max(stored + view.log.pending.len()) };
         let is_stuck = writes == 0 && !self.has_room(&held);
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
-        let is_full = |it: &Ready| {
-            let is_tapered = it.weight >= self.config.least_run_weight
-                && schedule::should_taper(&view, it.batches, &self.config.merges);
-            it.weight >= self.config.run_weight || is_tapered
-        };
-        ready.retain(|_, it| is_idle || is_stuck || it.is_late || is_full(it));
+        ready.retain(|_, it| is_idle || is_stuck || it.is_late || self.is_full(it, &view, held.ranges));
         // A family never waits for another, which may have a run to write for as long as backfill lasts.
         ready.retain(|family, _| writes < most_writes || held.writing.iter().all(|(other, ..)| other != family));
         let (family, _) = ready.into_iter().max_by_key(|(_, it)| it.weight)?;
@@ -203,6 +207,20 @@ impl<I: Index> Upkeep<I> {
         let batches: Vec<I::Batch> = held.waiting.extract_if(.., is_taken).map(|it| it.batch).collect();
         held.writing.extend(batches.iter().map(claim_of));
         Some((view, batches))
+    }
+
+    /// Smaller runs take less memory, and leave less to write when the last range is stored. But they must not be so many
+    /// that a merge falls due which larger ones would have spared.
+    fn is_full(&self, ready: &Ready, view: &State, ranges: usize) -> bool {
+        let Config { run_weight, least_run_weight, merges, .. } = &self.config;
+        let is_due = || match (view.workers().count() as u64) < merges.growth {
+            // A merge needs `growth` times its largest input. The whole backfill is half a run short of that.
+            true => {
+                view.is_backfilling() && ready.weight * (2 * merges.growth - 1) >= 2 * ready.heaviest * ranges as u64
+            }
+            false => schedule::should_taper(view, ready.batches, merges),
+        };
+        ready.weight >= *run_weight || (ready.weight >= *least_run_weight && is_due())
     }
 
     async fn write(&self, view: View, batches: Vec<I::Batch>) {

@@ -157,6 +157,23 @@ async fn a_run_is_written_before_it_is_full_once_half_of_a_backfill_is_stored() 
 }
 
 #[tokio::test]
+async fn a_small_cluster_writes_runs_during_its_backfill_but_too_few_for_a_large_merge() {
+    let config = UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, ..unmerged() };
+    let rig = history().await;
+    let accounts = Some(Upkeep::start(config.clone(), rig.ledger.clone(), apart(&rig)));
+    let store = Arc::new(Stuck(rig.store.clone(), 8..usize::MAX, 0.into()));
+    Rig::run(Parts { accounts, store, ..rig.parts(rig.ledger.clone()) });
+    assert!(rig.until("wrote a run", |view| runs(view) > 0).await.is_backfilling());
+
+    let (rig, all_large) = (history().await, MergePolicy { large_entries: 0, ..config.merges });
+    let store = apart(&rig);
+    run(&rig, config, &store);
+    let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    assert!(runs::is_merged::<Upkeep>(&view, &all_large), "{} runs", runs(&view));
+    holds_the_chains_legs(&rig, &store, &view).await;
+}
+
+#[tokio::test]
 async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
     let rig = history().await;
     let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), Arc::new(Stuck(apart(&rig), 0..1, 0.into()))));
@@ -168,7 +185,7 @@ async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
 async fn the_last_legs_of_a_backfill_do_not_wait_for_more() {
     let rig = history().await;
     let store = apart(&rig);
-    run(&rig, UpkeepConfig { run_weight: 1 << 40, least_run_weight: 1, longest_wait: NEVER, ..unmerged() }, &store);
+    run(&rig, UpkeepConfig { run_weight: 1 << 40, longest_wait: NEVER, ..unmerged() }, &store);
     let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
     assert_eq!(runs(&view), 1);
     holds_the_chains_legs(&rig, &store, &view).await;
