@@ -297,9 +297,15 @@ impl Archive {
         self.timed(Aspect::Writes, &load, create).await.map_err(|error| self.explain(&error))
     }
 
-    pub(crate) async fn create_large(&self, name: &str, size: u64, blocks: Box<dyn Blocks>) -> Result<()> {
+    pub(crate) async fn create_large(
+        &self,
+        name: &str,
+        size: u64,
+        blocks: Box<dyn Blocks>,
+        progress: Progress,
+    ) -> Result<()> {
         self.identify().await?;
-        let load = Load::written(size);
+        let load = Load { progress, ..Load::written(size) };
         let create = self.0.storage.create_large(checked(name), size, blocks, &load.progress);
         self.0.link.in_turn(size, self.timed(Aspect::Writes, &load, create)).await.map_err(|error| self.explain(&error))
     }

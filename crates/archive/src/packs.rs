@@ -8,6 +8,7 @@ use crate::key::{PartCipher, TAG_BYTES};
 use crate::storage::Blocks;
 use crate::{Archive, Error, Key, Result};
 use bytes::Bytes;
+use net::Progress;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -91,11 +92,11 @@ impl Packs {
     /// Writes a pack of `parts`, each with its [`Part::id`], under a name that is never tried again.
     ///
     /// It is durable when this returns. After a failure some of it may be there.
-    pub async fn create(&self, name: &str, parts: Vec<([u8; 32], Bytes)>) -> Result<()> {
+    pub async fn create(&self, name: &str, parts: Vec<([u8; 32], Bytes)>, progress: Progress) -> Result<()> {
         let size = parts.iter().map(|(_, bytes)| sealed_bytes(bytes.len() as u64)).sum();
         let parts = parts.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let parts = parts.map(|(id, bytes)| (self.key.of_part(&id), bytes)).collect();
-        self.archive.create_large(&path(name), size, Box::new(Sealing { parts, block: 0 })).await
+        self.archive.create_large(&path(name), size, Box::new(Sealing { parts, block: 0 }), progress).await
     }
 
     /// Reads the whole blocks that hold `range` of `part`, which must begin a block. A pack that is absent counts as damaged.

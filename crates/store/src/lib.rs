@@ -22,6 +22,7 @@ mod load;
 mod memory;
 mod node;
 mod owners;
+mod pace;
 mod placement;
 mod publish;
 mod put;

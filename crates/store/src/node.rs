@@ -5,6 +5,7 @@ use crate::blocking;
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
+use crate::pace::Paces;
 use crate::put::Placement;
 use crate::survey::Choice;
 use crate::{Priority, Rounds, Store, StoreError, Strays, calls, collect, repair, scrub};
@@ -87,6 +88,7 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
         read_hedges,
         archived,
         meter,
+        paces: Paces::default(),
         choice,
         listed,
         unlisted_bytes: 0.into(),
@@ -191,6 +193,8 @@ pub(crate) struct Local {
     pub read_hedges: Hedges,
     pub archived: Option<Arc<Archived>>,
     pub meter: Meter,
+    /// Those of large writes to other stores.
+    pub paces: Paces,
     /// Where large writes go for now.
     pub choice: Mutex<Option<Choice>>,
     /// The copies that the ledger lists on this node, as collection last saw them.

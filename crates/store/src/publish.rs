@@ -6,12 +6,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use ledger::{File, Grant, LedgerError, Work};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
 /// Attempts at storing and at committing before finished work is thrown away. They outlast a node's time-out.
 const ATTEMPTS: u32 = 6;
 /// The pause after the first failed attempt. It doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+/// The most that one job has on its way. If all of a run's shards shared the disk and the link, each would seem to crawl.
+const BYTES_AT_ONCE: usize = 128 << 20;
 
 /// The files of one write.
 pub struct NewFiles<'a> {
@@ -65,16 +68,21 @@ impl dyn Store {
             if files.named.is_empty() {
                 return Ok((named, Vec::new()));
             }
+            let room = &Semaphore::new(BYTES_AT_ONCE);
             // Interim files are large, and each is a pack of its own.
-            let puts =
-                Vec::from_iter(files.named.chunk_by(|a, b| a.0 == b.0 && a.0 != Placement::Interim).map(|alike| {
+            let puts = Vec::from_iter(files.named.chunk_by(|a, b| a.0 == b.0 && a.0 != Placement::Interim).map(
+                |alike| async move {
+                    let bytes = alike.iter().map(|(.., bytes)| bytes.len()).sum::<usize>();
+                    let _room = room.acquire_many(bytes.min(BYTES_AT_ONCE) as u32).await;
                     let files = alike.iter().map(|(_, name, bytes)| (*name, bytes.clone())).collect();
                     match alike[0].0 {
                         Placement::Near => self.put(files, priority),
                         Placement::Keyed(key) => self.put_keyed(key, files),
                         Placement::Interim => self.put_interim(files),
                     }
-                }));
+                    .await
+                },
+            ));
             match try_join_all(puts).await {
                 Ok(files) => return Ok((named, files.concat())),
                 Err(error) if !pause(&mut attempt).await => return Err(error),
@@ -119,4 +127,40 @@ async fn pause(attempt: &mut u32) -> bool {
         sleep(FIRST_PAUSE * (1 << (*attempt - 1))).await;
     }
     *attempt < ATTEMPTS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{CopyName, Ledger, LocalLedger, NodeInfo, Roles, Task};
+    use std::{ops::Range, sync::Arc};
+    use tokio::time::Instant;
+
+    /// Takes a second for each write, and keeps nothing.
+    struct Sink;
+
+    #[async_trait::async_trait]
+    impl Store for Sink {
+        async fn put(&self, _: Vec<(CopyName, Bytes)>, _: Priority) -> Result<Vec<File>, StoreError> {
+            sleep(Duration::from_secs(1)).await;
+            Ok(Vec::new())
+        }
+
+        async fn read(&self, _: &File, _: Range<u64>) -> Result<Bytes, StoreError> {
+            unreachable!("nothing is read")
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_shards_are_written_few_at_once_and_small_ones_together() {
+        let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let ledger: Arc<dyn Ledger> = LocalLedger::new(info);
+        let grant = Grant::acquire(&ledger, Some(Task::Copy)).await.unwrap();
+        for (bytes, rounds) in [(1000, 1), (BYTES_AT_ONCE / 4, 8), (BYTES_AT_ONCE + 1, 32)] {
+            let (shard, began) = (Bytes::from(vec![0; bytes]), Instant::now());
+            let add = |files: &mut NewFiles<'_>| (0..32).for_each(|key| _ = files.add_keyed(key, &shard));
+            (&Sink as &dyn Store).put_named(&grant, Priority::Bulk, add).await.unwrap();
+            assert_eq!(began.elapsed().as_secs(), rounds);
+        }
+    }
 }

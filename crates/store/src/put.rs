@@ -6,6 +6,7 @@ use crate::chunks::Sums;
 use crate::disk::{Batch, Stored};
 use crate::node::Local;
 use crate::owners::Owners;
+use crate::pace::{Paces, Terms};
 use crate::placement::{names, write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
@@ -31,7 +32,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The silence after which a store counts as stalled in a bulk write.
 pub(crate) const BULK_PATIENCE: Duration = Duration::from_millis(1500);
 
-/// A bulk write of this size is worth the calls that it takes to choose its stores.
 const LARGE_BYTES: u64 = 1 << 20;
 
 pub(crate) type Receipts = Vec<(Node, Incarnation)>;
@@ -75,27 +75,39 @@ impl Parcel {
         (self.patience() - self.slack) / 8
     }
 
-    /// The time after which a store counts as stalled although it is alive. It allows 10 MB/s.
-    pub fn allowance(&self) -> Duration {
-        let base = if self.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
-        base + Duration::from_micros(self.size() / 10) + self.slack
+    pub fn terms(&self) -> Terms {
+        Terms { bytes: self.size(), priority: self.priority, slack: self.slack }
+    }
+
+    /// Whether it is worth the calls that it takes to choose its stores, and shows the pace of a link.
+    fn is_large(&self) -> bool {
+        self.priority == Priority::Bulk && self.size() >= LARGE_BYTES
     }
 
     /// The time without progress after which the write fails.
     fn limit(&self) -> Duration {
-        Duration::from_secs(10) + self.allowance() * 4
+        Duration::from_secs(10) + self.terms().allowance() * 4
     }
 }
 
 struct Attempt {
     store: Node,
     since: Instant,
-    /// `None` for this node's own disk.
-    transfer: Option<Arc<Transfer>>,
+    /// This node's own disk has no pulse.
+    is_here: bool,
+    transfer: Arc<Transfer>,
     outcome: Option<Result<Incarnation, String>>,
 }
 
 impl Attempt {
+    fn new(store: Node, here: &NodeName, outcome: Option<Result<Incarnation, String>>) -> Self {
+        Self { is_here: store.info.name == *here, store, since: Instant::now(), transfer: Arc::default(), outcome }
+    }
+
+    fn silence(&self) -> Duration {
+        if self.is_here { Duration::ZERO } else { self.transfer.pulse.silence() }
+    }
+
     fn receipt(&self, nodes: &Nodes) -> Option<Incarnation> {
         let current = nodes.get(&self.store.info.name)?.incarnation;
         // A store may know of its new incarnation before this node does.
@@ -106,9 +118,10 @@ impl Attempt {
         self.outcome.is_none()
     }
 
-    fn is_promising(&self, parcel: &Parcel) -> bool {
-        let is_heard = self.transfer.as_ref().is_none_or(|it| it.pulse.silence() < parcel.patience());
-        self.is_running() && is_heard && self.since.elapsed() < parcel.allowance()
+    fn is_promising(&self, parcel: &Parcel, paces: &Paces) -> bool {
+        self.is_running()
+            && self.silence() < parcel.patience()
+            && !parcel.terms().is_lagging(self.since, &self.transfer.progress, paces)
     }
 
     /// Whether it is to blame for a write that is still short after `waited`, and had two receipts after `second`.
@@ -118,10 +131,10 @@ impl Attempt {
         let most = parcel.patience() + GRACE;
         match &self.outcome {
             Some(outcome) => outcome.is_err() && waited > most,
-            None if self.transfer.as_ref().is_some_and(|it| it.pulse.silence().min(waited) > most) => true,
-            None => {
-                second.is_some_and(|second| self.since.elapsed().min(waited) > 2 * second + parcel.allowance() + GRACE)
-            }
+            None if self.silence().min(waited) > most => true,
+            None => second.is_some_and(|second| {
+                self.since.elapsed().min(waited) > 2 * second + parcel.terms().allowance() + GRACE
+            }),
         }
     }
 
@@ -147,11 +160,10 @@ impl Local {
             return Ok(Vec::new());
         }
         let (parcel, sums) = pack(files, priority, self.config.slack);
-        let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
         let mut set = match placement {
             Placement::Keyed(key) => names(Owners::among(&self.ledger.view().nodes).of(key)).cloned().collect(),
-            _ if is_large => self.choose_set(lease, parcel.size()).await,
+            _ if parcel.is_large() => self.choose_set(lease, parcel.size()).await,
             _ => self.usual_set(),
         };
         // If the archive stands in for some of the set, each store is left out equally often.
@@ -216,8 +228,7 @@ impl Local {
         let mut last_news = started;
         // This leaves out the time in which the writer itself stood still.
         let (mut waited, mut looked, mut second) = (Duration::ZERO, started, None);
-        let done =
-            |(store, incarnation)| Attempt { store, since: started, transfer: None, outcome: Some(Ok(incarnation)) };
+        let done = |(store, incarnation)| Attempt::new(store, self.name(), Some(Ok(incarnation)));
         let mut attempts = Vec::from_iter(receipts.into_iter().map(done));
         let mut running = FuturesUnordered::new();
         loop {
@@ -225,28 +236,31 @@ impl Local {
             let receipts: Vec<_> =
                 attempts.iter().filter_map(|attempt| Some((attempt.store.clone(), attempt.receipt(&nodes)?))).collect();
             if are_enough(&Vec::from_iter(receipts.iter().map(|(store, _)| store)), &nodes, most) {
-                let stalled = attempts.iter().filter(|attempt| attempt.is_running() && !attempt.is_promising(parcel));
+                let stalled = attempts
+                    .iter()
+                    .filter(|attempt| attempt.is_running() && !attempt.is_promising(parcel, &self.paces));
                 stalled.for_each(|attempt| self.suspect(&attempt.store.info.name));
                 return Ok(receipts);
             }
             while running.len() < MOST_RUNNING
                 && let Some(store) = self.next_store(set, &nodes, &attempts, parcel, most)
             {
-                let (nth, transfer) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
-                let write = self.write_to(store.info.callee(), transfer.clone(), parcel, sums);
+                let (nth, attempt) = (attempts.len(), Attempt::new(store.clone(), self.name(), None));
+                let address = (!attempt.is_here).then(|| store.info.callee());
+                let write = self.write_to(address, attempt.transfer.clone(), parcel, sums);
                 running.push(write.map(move |outcome| (nth, outcome)));
-                attempts.push(Attempt { store: store.clone(), since: Instant::now(), transfer, outcome: None });
+                attempts.push(attempt);
             }
             waited += std::mem::replace(&mut looked, Instant::now()).elapsed().min(parcel.patience());
             second = second.or((receipts.len() >= 2).then_some(waited));
-            if !are_enough(&counted(&attempts, &nodes, parcel), &nodes, most) {
+            if !are_enough(&counted(&attempts, &nodes, parcel, &self.paces), &nodes, most) {
                 let has_receipt = |store: &NodeName| receipts.iter().any(|(other, _)| other.info.name == *store);
                 let late = attempts.iter().filter(|attempt| attempt.holds_up(parcel, waited, second));
                 let late = late.map(|attempt| &attempt.store.info.name).filter(|store| !has_receipt(store));
                 late.for_each(|store| self.complain_of(store));
             }
             let is_stuck = running.is_empty() && last_news.elapsed() > LEDGER_PATIENCE;
-            let transfers = attempts.iter().filter(|it| !it.has_failed_at_all(&attempts)).flat_map(|it| &it.transfer);
+            let transfers = attempts.iter().filter(|it| !it.has_failed_at_all(&attempts)).map(|it| &it.transfer);
             let moved = transfers.fold(started, |moved, transfer| transfer.progress.last_since(moved));
             if is_stuck || moved.elapsed() > parcel.limit() {
                 return Err(shortfall(&attempts, receipts.len(), nodes.copies_required().min(most)));
@@ -275,7 +289,7 @@ impl Local {
         parcel: &Parcel,
         most: usize,
     ) -> Option<&'a Node> {
-        let counted = counted(attempts, nodes, parcel);
+        let counted = counted(attempts, nodes, parcel, &self.paces);
         if are_enough(&counted, nodes, most) {
             return None;
         }
@@ -289,17 +303,22 @@ impl Local {
         stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
     }
 
+    /// Without an address, it writes to this node's own disk.
     async fn write_to(
         &self,
-        address: String,
-        transfer: Option<Arc<Transfer>>,
+        address: Option<String>,
+        transfer: Arc<Transfer>,
         parcel: &Parcel,
         sums: &[Sums],
     ) -> Result<Incarnation, String> {
-        if let Some(transfer) = transfer {
-            return self.send(&address, parcel, &transfer).await;
+        if let Some(address) = address {
+            let (began, receipt) = (Instant::now(), self.send(&address, parcel, &transfer).await?);
+            if parcel.is_large() {
+                self.paces.note(parcel.size(), began.elapsed());
+            }
+            return Ok(receipt);
         }
-        let store = |batch: Batch| batch.store(parcel.bytes.clone(), sums.to_vec());
+        let store = |batch: Batch| batch.store(parcel.bytes.clone(), sums.to_vec(), transfer.progress.clone());
         self.write_here(parcel.copies.clone(), parcel.priority, store).await
     }
 }
@@ -310,8 +329,8 @@ fn are_enough(stores: &[&Node], nodes: &Nodes, most: usize) -> bool {
 }
 
 /// The stores that have answered or are likely to.
-fn counted<'a>(attempts: &'a [Attempt], nodes: &Nodes, parcel: &Parcel) -> Vec<&'a Node> {
-    let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
+fn counted<'a>(attempts: &'a [Attempt], nodes: &Nodes, parcel: &Parcel, paces: &Paces) -> Vec<&'a Node> {
+    let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel, paces);
     attempts.iter().filter(counts).map(|attempt| &attempt.store).collect()
 }
 
@@ -349,7 +368,7 @@ mod tests {
     async fn a_slow_disk_is_blamed_only_if_two_others_were_much_quicker() {
         let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let store = LocalLedger::new(info).view().nodes.iter().next().unwrap().clone();
-        let attempt = Attempt { store, since: Instant::now(), transfer: None, outcome: None };
+        let attempt = Attempt::new(store, &"a".into(), None);
         let parcel = Parcel::empty(Priority::Tip, Duration::ZERO);
         let [quick, slow, waited] = [10, 2000, 4000].map(Duration::from_millis);
         tokio::time::advance(waited).await;

@@ -133,7 +133,7 @@ async fn an_object_that_keeps_failing_while_others_are_read_is_neither_damaged_n
     let (archive, log) = (memory.archive(), memory.archive().log("record"));
     let at = extend(&log, Position::START, &["one"]).await?[1];
     let (packs, part) = (archive.packs()?, Part { id: [1; 32], offset: 0, bytes: 3 });
-    packs.create("a/1", vec![(part.id, "one".into())]).await?;
+    packs.create("a/1", vec![(part.id, "one".into())], Default::default()).await?;
     archive.reserve_packs("trial", ["a/1".into()].into()).await?;
     let stored = memory.raw(&log.name(1));
     for name in [&log.name(1), "files/a/1", "rehearsals/trial/reserved", "moved-to"] {
@@ -207,11 +207,11 @@ async fn a_pack_that_meets_itself_is_stored_and_one_that_meets_another_is_not() 
     let memory = Memory::new();
     let packs = memory.archive().packs()?;
     memory.set(Fault::LosesReplies);
-    packs.create("a", vec![([1; 32], "one".into())]).await.unwrap_err();
+    packs.create("a", vec![([1; 32], "one".into())], Default::default()).await.unwrap_err();
     memory.set(Fault::None);
-    packs.create("a", vec![([1; 32], "one".into())]).await?;
+    packs.create("a", vec![([1; 32], "one".into())], Default::default()).await?;
     assert_eq!(packs.problem(), None);
-    packs.create("a", vec![([2; 32], "two".into())]).await.unwrap_err();
+    packs.create("a", vec![([2; 32], "two".into())], Default::default()).await.unwrap_err();
     Ok(())
 }
 

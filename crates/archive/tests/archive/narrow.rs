@@ -18,7 +18,8 @@ fn behind(bytes_a_second: u32) -> Memory {
 async fn upload_twelve(packs: &Packs, folder: &str) -> Vec<(bool, u64)> {
     let (began, bytes) = (Instant::now(), Bytes::from(vec![1; 8 * MIB]));
     let upload = async |nth| {
-        let created = packs.create(&format!("{folder}/{nth}"), vec![([0; 32], bytes.clone())]).await;
+        let created =
+            packs.create(&format!("{folder}/{nth}"), vec![([0; 32], bytes.clone())], Default::default()).await;
         (created.is_ok(), began.elapsed().as_secs())
     };
     join_all((0..12).map(upload)).await

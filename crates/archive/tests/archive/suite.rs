@@ -241,8 +241,10 @@ async fn a_pack_gives_any_range_of_a_part_as_it_was_written_or_not_at_all(place:
         parts.push((Part { id: [nth as u8; 32], offset, bytes }, Bytes::from_iter(text.take(bytes as usize))));
         offset = parts[nth].0.end();
     }
-    packs.create("a/1", parts.iter().map(|(part, bytes)| (part.id, bytes.clone())).collect()).await?;
-    assert!(packs.create("a/1", vec![([9; 32], "other".into())]).await.is_err());
+    packs
+        .create("a/1", parts.iter().map(|(part, bytes)| (part.id, bytes.clone())).collect(), Default::default())
+        .await?;
+    assert!(packs.create("a/1", vec![([9; 32], "other".into())], Default::default()).await.is_err());
     for (part, bytes) in &parts {
         for start in [0, part.bytes / BLOCK * BLOCK] {
             assert!(packs.read("a/1", *part, start..part.bytes).await? == bytes[start as usize..]);

@@ -368,7 +368,7 @@ async fn fetch_one(
         read => read?,
     };
     let (name, sums) = (grant.next_name(), Sums::of(&bytes));
-    let store = |batch: Batch| batch.store(vec![bytes], vec![sums]);
+    let store = |batch: Batch| batch.store(vec![bytes], vec![sums], Default::default());
     let incarnation = node.write_here(vec![Stored::named(name, file)], Priority::Bulk, store).await;
     let incarnation = incarnation.map_err(StoreError::TooFewStores)?;
     Ok(Some((file.id, FileCopy { node: node.name().clone(), incarnation, name })))

@@ -29,7 +29,7 @@ use bytes::Bytes;
 use corvid::B256;
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledger::{ArchiveCopy, ArchiveReport, Command, CopyName, File, FileId, Ledger, LedgerError, PackFolder};
-use net::supervisor::restarting;
+use net::{Progress, supervisor::restarting};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -155,7 +155,14 @@ impl Archived {
     }
 
     /// Writes `files` as the pack `name`, or under a name made from that. The results are in their order.
-    pub async fn write(&self, name: CopyName, files: Vec<(Stored, Bytes, Sums)>) -> archive::Result<Vec<ArchiveCopy>> {
+    ///
+    /// Only a write to a folder shows in `progress`.
+    pub async fn write(
+        &self,
+        name: CopyName,
+        files: Vec<(Stored, Bytes, Sums)>,
+        progress: Progress,
+    ) -> archive::Result<Vec<ArchiveCopy>> {
         let (mut copies, mut contents, mut offset) = (Vec::new(), Vec::new(), 0);
         for (file, bytes, sums) in files {
             copies.push(ArchiveCopy { pack: name, offset, in_bucket: self.is_bucket(), is_damaged: false });
@@ -165,12 +172,13 @@ impl Archived {
         }
         let writer = self.writer.get_or_try_init(async || self.archive.packs()).await?;
         let (folder, contents) = (&self.folder(name)?, &contents);
-        let create = |name| async move { writer.create(&path(folder, name), contents.clone()).await };
+        let create =
+            |name, progress| async move { writer.create(&path(folder, name), contents.clone(), progress).await };
         if self.is_bucket() {
-            let pack = self.stragglers.race(name, offset, create).await?;
+            let pack = self.stragglers.race(name, offset, |name| create(name, Progress::default())).await?;
             copies.iter_mut().for_each(|copy| copy.pack = pack);
         } else {
-            create(name).await?;
+            create(name, progress).await?;
         }
         *self.last_reply.lock() = Instant::now();
         let traffic = &mut *self.traffic.lock();

@@ -3,23 +3,13 @@
 //! A bucket shares names among its servers. Without this, uploads pile up at the slowest, which then sets the pace of all.
 
 use crate::Hedges;
+use crate::pace::{Paces, SLOWER};
 use ledger::CopyName;
-use parking_lot::Mutex;
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 use tokio::time::Instant;
 
-/// An upload straggles once it has taken so many times the usual time, and at least so long.
-const SLOWER: f64 = 4.0;
+/// An upload straggles no sooner than this.
 const LEAST_WAIT: Duration = Duration::from_secs(2);
-
-/// The usual time is the median of the last uploads, as far as they ended after a straggler began or just before.
-/// If none did, it is the last one's.
-const REMEMBERED: usize = 32;
-const JUST_BEFORE: Duration = Duration::from_secs(5);
-
-/// An upload says nothing of one that is over so many times as large, unless it is long enough to show the link's width.
-const MOST_RATIO: u64 = 4;
-const LONG_BYTES: u64 = 8 << 20;
 
 /// A pack's names differ in the bits from this one up, which no lease's own names reach.
 const ATTEMPT_SHIFT: u32 = 48;
@@ -27,18 +17,12 @@ const ATTEMPTS: u64 = 3;
 
 pub(super) struct Stragglers {
     hedges: Hedges,
-    recent: Mutex<VecDeque<Upload>>,
-}
-
-struct Upload {
-    bytes: u64,
-    took: Duration,
-    ended: Instant,
+    paces: Paces,
 }
 
 impl Stragglers {
     pub fn new(slack: Duration) -> Self {
-        Self { hedges: Hedges::after(LEAST_WAIT + slack), recent: Mutex::default() }
+        Self { hedges: Hedges::after(LEAST_WAIT + slack), paces: Paces::default() }
     }
 
     /// The name under which `upload` succeeded first. The others' packs are never listed, and are collected.
@@ -59,27 +43,14 @@ impl Stragglers {
                 result => Ok(result.map(|()| (name, began.elapsed()))),
             }
         };
-        let lateness = |time: Duration| match self.usual_time(bytes, began) {
+        let lateness = |time: Duration| match self.paces.usual_time(bytes, began) {
             Some(usual) => time.mul_f64(least.div_duration_f64(usual.mul_f64(SLOWER).max(least))),
             None => Duration::ZERO,
         };
         let first = self.hedges.race((0..ATTEMPTS).map(attempt).collect(), 1, lateness).await;
         let (name, took) = first.expect("the first attempt always ends the race").remove(0)?;
-        let mut recent = self.recent.lock();
-        recent.push_front(Upload { bytes, took, ended: Instant::now() });
-        recent.truncate(REMEMBERED);
+        self.paces.note(bytes, took);
         Ok(name)
-    }
-
-    fn usual_time(&self, bytes: u64, began: Instant) -> Option<Duration> {
-        let recent = self.recent.lock();
-        let is_alike = |it: &&Upload| it.bytes >= LONG_BYTES.min(bytes / MOST_RATIO);
-        let alike = recent.iter().filter(is_alike).enumerate();
-        let newest = alike.take_while(|(nth, it)| *nth == 0 || it.ended + JUST_BEFORE >= began);
-        let scaled = |it: &Upload| it.took.mul_f64((bytes as f64 / it.bytes.max(1) as f64).max(1.0));
-        let mut times = Vec::from_iter(newest.map(|(_, it)| scaled(it)));
-        times.sort_unstable();
-        times.get(times.len() / 2).copied()
     }
 }
 
@@ -152,7 +123,7 @@ mod tests {
         let sums = Sums::of(&bytes);
         let write = |name| {
             let file = Stored { file: name, name, hash: sums.file_hash(), bytes: 1000 };
-            archived.write(name, vec![(file, bytes.clone(), sums.clone())])
+            archived.write(name, vec![(file, bytes.clone(), sums.clone())], Default::default())
         };
         assert_eq!(write(first).await.unwrap()[0].pack, first);
         bucket.set(Fault::Slow(Duration::from_secs(3600)));

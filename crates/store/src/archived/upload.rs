@@ -184,7 +184,7 @@ impl Uploader<'_> {
         let files = blocking(move || Vec::from_iter(reads.into_iter().flatten().filter_map(with_sums))).await;
         if !files.is_empty() {
             let ids = Vec::from_iter(files.iter().map(|(file, ..)| file.file));
-            let copies = self.archived.write(name, files).await?;
+            let copies = self.archived.write(name, files, Default::default()).await?;
             grant.commit(Vec::new(), Work::Upload(ids.into_iter().zip(copies).collect())).await?;
         }
         unread.map_or(Ok(()), |error| Err(error.into()))

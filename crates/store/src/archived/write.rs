@@ -1,4 +1,4 @@
-//! Writing new files to the archive in place of some stores. If it fails or is slow, more stores are written after all.
+//! Writing new files to the archive in place of some stores. If it fails or stands still, more stores are written after all.
 
 use super::Archived;
 use crate::chunks::Sums;
@@ -7,7 +7,7 @@ use crate::put::{Parcel, Placement, Receipts};
 use crate::{Priority, StoreError};
 use itertools::izip;
 use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, NodeName, Task};
-use tokio::time::timeout;
+use net::Progress;
 
 /// A smaller write is uploaded behind, with the others of its lease. A request costs more than its third copy.
 const LEAST_BYTES: u64 = 256 << 10;
@@ -49,17 +49,19 @@ impl Local {
             }
             _ => COPIES_BESIDE_FOLDER,
         };
-        let upload = archived.write_parcel(parcel, sums);
+        let progress = Progress::default();
+        let upload = archived.write_parcel(parcel, sums, progress.clone());
         if must_archive {
             // Nothing is collected during an outage, so attempts that cannot be committed must not fill the disks.
             let copies = upload.await.map_err(StoreError::NotArchived)?;
             return Ok((on_stores(most, Vec::new()).await?, copies));
         }
         // A busy bucket sets the pace. An upload behind would slow it more, and W would wait for that.
-        let upload =
-            async { Ok(if is_for_cache { Ok(upload.await) } else { timeout(parcel.allowance(), upload).await }) };
+        let upload = async {
+            Ok(if is_for_cache { Some(upload.await) } else { parcel.terms().unless_stalled(&progress, upload).await })
+        };
         match tokio::try_join!(on_stores(most, Vec::new()), upload)? {
-            (receipts, Ok(Ok(copies))) => Ok((on_stores(most, receipts).await?, copies)),
+            (receipts, Some(Ok(copies))) => Ok((on_stores(most, receipts).await?, copies)),
             (receipts, _) => Ok((on_stores(COPIES, receipts).await?, Vec::new())),
         }
     }
@@ -67,8 +69,13 @@ impl Local {
 
 impl Archived {
     /// The pack has the last file's name, so it can be published for as long as any of them.
-    async fn write_parcel(&self, parcel: &Parcel, sums: &[Sums]) -> archive::Result<Vec<ArchiveCopy>> {
+    async fn write_parcel(
+        &self,
+        parcel: &Parcel,
+        sums: &[Sums],
+        progress: Progress,
+    ) -> archive::Result<Vec<ArchiveCopy>> {
         let name = parcel.copies.iter().map(|copy| copy.name).max().expect("a parcel has files");
-        self.write(name, izip!(parcel.copies.clone(), parcel.bytes.clone(), sums.to_vec()).collect()).await
+        self.write(name, izip!(parcel.copies.clone(), parcel.bytes.clone(), sums.to_vec()).collect(), progress).await
     }
 }

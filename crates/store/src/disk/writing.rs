@@ -10,7 +10,7 @@ use crate::chunks::{Summers, Sums};
 use crate::load::Intake;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use net::{BATCH_BYTES, Upload};
+use net::{BATCH_BYTES, Progress, Upload};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -80,9 +80,14 @@ impl Disk {
 
 impl Batch {
     /// Writes and syncs the copies from `parts`, one for each. This process has just made `sums` from the same bytes.
-    pub async fn store(mut self, parts: Vec<Bytes>, sums: Vec<Sums>) -> io::Result<()> {
+    pub async fn store(mut self, parts: Vec<Bytes>, sums: Vec<Sums>, progress: Progress) -> io::Result<()> {
         self.sums.finished = sums.into();
-        let (batch, ()) = self.step(move |batch| parts.iter().try_for_each(|part| batch.write(part))).await?;
+        let write = move |batch: &mut Self| {
+            // A file may be empty.
+            let mut pieces = std::iter::once(&[][..]).chain(parts.iter().flat_map(|part| part.chunks(WRITE_BYTES)));
+            pieces.try_for_each(|piece| batch.write(piece).map(|()| progress.advance(piece.len())))
+        };
+        let (batch, ()) = self.step(write).await?;
         batch.sync().await
     }
 

@@ -1,7 +1,8 @@
 //! A store behind a link that carries short messages well, and long ones slowly or not at all.
 
 use crate::cluster::{Cluster, noise, until};
-use ledger::{File, Roles};
+use archive::{Fault, Memory};
+use ledger::{Command, File, RecordStep, Roles};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{io, time::Duration};
@@ -52,6 +53,19 @@ async fn a_write_over_a_narrow_link_takes_as_long_as_it_needs() {
     let mut cluster = Cluster::of(&["n1", "n2"]).await;
     start_third(&mut cluster).await.store(400_000, Relaxed);
     assert_eq!(write(&cluster, 7_000_000).await.unwrap().copies.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload() {
+    let folder = Memory::like_a_folder();
+    let archive = folder.archive();
+    let cluster = Cluster::with(&["n1", "n2", "n3"], move |config| config.archive = Some(archive.clone())).await;
+    let (voters, above) = Default::default();
+    cluster.ledger.apply(Command::Record(RecordStep::Begin { entry: 1, generation: 1, voters, above })).unwrap();
+    folder.set(Fault::Narrow(4_000_000));
+    let grant = cluster.grant("n1").await;
+    let files = cluster.store("n1").put(vec![(grant.next_name(), noise(40_000_000))], Priority::Bulk).await.unwrap();
+    assert!(files[0].archived.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
