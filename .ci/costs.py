@@ -16,6 +16,7 @@ class Cost(NamedTuple):
 COSTS = {
     "": Cost(10, 1.5),
     "checker/": Cost(210, 2),
+    "checker/test_stopping": Cost(1, 0.25),
     "consensus/cluster": Cost(190, 1.5, 12),
     "consensus/model": Cost(15, 4),
     "consensus/slow_disks": Cost(120, 0.25, 4),
@@ -39,7 +40,7 @@ COSTS = {
     "ledgerproof/end_to_end/forks::": Cost(40, 1, 0),
     "ledgerproof/end_to_end/stored::": Cost(450, 1, 1),  # They take turns at fixed addresses.
     "ledgerproof/end_to_end/tutorial::": Cost(45, 2, 0),
-    "ledgerproof/postgres/a_transaction_never_certifies": Cost(60, 1, 0),
+    "ledgerproof/postgres/transactions::a_transaction_never_certifies": Cost(60, 1, 0),
     "lint/": Cost(5, 1),
     "lint/clippy": Cost(200, 3),
     "query-log/log": Cost(40, 1, 4),

@@ -28,15 +28,16 @@ def report(outcome: Outcome) -> None:
     verdict = "ok    " if outcome.failure is None else "FAILED"
     print(f"{verdict} from {outcome.began:4.0f} s {times(outcome.seconds, outcome.cpu_seconds)}  {outcome.name}")
     if outcome.failure is not None:
-        print(outcome.output, outcome.failure, sep="")
+        print(outcome.output, outcome.processes, outcome.failure, sep="")
     sys.stdout.flush()
 
 
-def cause(output: str) -> str:
+def cause(output: str, last: int) -> str:
+    """Or so many of the last lines, if none names one."""
     lines = output.splitlines()
     starts = [nth for nth, line in enumerate(lines) if CAUSE.match(line)][:3]
     shown = sorted({nth for start in starts for nth in range(start, min(start + 7, len(lines)))})
-    return "\n".join(line[:1200] for line in [lines[nth] for nth in shown] or lines[-12:])
+    return "\n".join(line[:1200] for line in [lines[nth] for nth in shown] or lines[-last:])
 
 
 def summarise(outcomes: Sequence[Outcome]) -> None:
@@ -53,7 +54,8 @@ def summarise(outcomes: Sequence[Outcome]) -> None:
 
 def explain(failed: Sequence[Outcome]) -> None:
     for outcome in failed[:MOST_CAUSES]:
-        print(f"\n==== Why {outcome.name} failed: {outcome.failure}\n{cause(outcome.output)}".rstrip())
+        print(f"\n==== Why {outcome.name} failed: {outcome.failure}")
+        print(f"{outcome.processes}{cause(outcome.output, 60 if outcome.processes else 12)}".rstrip())
     names = [outcome.name for outcome in failed]
     print("\nFAILED:", *names[:40], *([f"and {len(names) - 40} more"] if names[40:] else []))
 

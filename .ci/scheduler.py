@@ -12,11 +12,16 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from processes import tree
+
 PROGRESS_S = 60
 """After so long without news, the jobs that still run are named."""
 
 GRACE_S = 10
-"""How long an interrupted job has to clean up."""
+"""How long a job that is stopped has to clean up."""
+
+LIMIT_S = 40 * 60
+"""For any one job. The longest takes a quarter of it on a busy machine. Under eight cores, it grows in proportion."""
 
 
 @dataclass(frozen=True)
@@ -53,16 +58,22 @@ class Outcome:
     seconds: float = 0
     cpu_seconds: float = 0
     """Of the job's process, and of all those that it waited for."""
+    processes: str = ""
+    """Where they stood, if the job had to be stopped."""
 
 
 class Scheduler:
     """A failure stops only the suites that need the failed job. Each of those gets a failed outcome too."""
 
-    def __init__(self, suites: Iterable[Suite], cores: int, report: Callable[[Outcome], None]) -> None:
+    def __init__(
+        self, suites: Iterable[Suite], cores: int, report: Callable[[Outcome], None], limit_s: float = LIMIT_S
+    ) -> None:
         self._waiting, self._cores, self._report = list(suites), cores, report
+        self._limit_s = limit_s * max(1, 8 / cores)
         self._ready: set[str] = set()
         self._queue: list[Job] = []
-        self._running: dict[str, tuple[Job, int]] = {}
+        self._running: dict[str, tuple[Job, threading.Event]] = {}
+        """Each with the event that ends the wait for it."""
         self._news: queue.SimpleQueue[Outcome | str | signal.Signals] = queue.SimpleQueue()
         self._outcomes: list[Outcome] = []
         self._began = time.monotonic()
@@ -76,11 +87,9 @@ class Scheduler:
         self._start_what_fits()
         while self._running:
             try:
-                self._take(self._news.get(timeout=GRACE_S if self._is_interrupted else PROGRESS_S))
+                self._take(self._news.get(timeout=PROGRESS_S))
             except queue.Empty:
                 print(f"Still running at {self._now():.0f} s: {', '.join(self._running)}", flush=True)
-                if self._is_interrupted:
-                    self._signal(signal.SIGKILL)
             if not self._is_interrupted:
                 self._start_what_fits()
         for name in [job.name for job in self._queue]:
@@ -96,17 +105,13 @@ class Scheduler:
     def _take(self, news: Outcome | str | signal.Signals) -> None:
         if isinstance(news, signal.Signals):
             self._is_interrupted = True
-            self._signal(news)
+            for _, is_over in self._running.values():
+                is_over.set()
         elif isinstance(news, str):
             self._ready.add(news)
         else:
             del self._running[news.name]
             self._record(news)
-
-    def _signal(self, number: signal.Signals) -> None:
-        for _, group in self._running.values():
-            with suppress(ProcessLookupError):
-                os.killpg(group, number)
 
     def _record(self, outcome: Outcome) -> None:
         self._outcomes.append(outcome)
@@ -119,7 +124,7 @@ class Scheduler:
             self._waiting.remove(suite)
             try:
                 self._queue += list(suite.jobs())
-            except (OSError, LookupError, subprocess.CalledProcessError) as error:
+            except (OSError, LookupError, subprocess.SubprocessError) as error:
                 self._record(Outcome(suite.name, f"its jobs cannot be listed: {error}"))
         self._queue.sort(key=lambda job: -job.seconds)
         # No job passes the first in the queue, or small ones would keep a large one waiting to the end.
@@ -145,11 +150,12 @@ class Scheduler:
         except OSError as error:
             self._record(Outcome(job.name, f"it cannot be started: {error}"))
             return
-        self._running[job.name] = job, process.pid
-        threading.Thread(target=self._follow, args=(job, process), daemon=True).start()
+        is_over = threading.Event()
+        self._running[job.name] = job, is_over
+        threading.Thread(target=self._follow, args=(job, process, is_over), daemon=True).start()
 
-    def _follow(self, job: Job, process: subprocess.Popen[str]) -> None:
-        began = self._now()
+    def _follow(self, job: Job, process: subprocess.Popen[str], is_over: threading.Event) -> None:
+        began, cpu_seconds = self._now(), 0.0
         lines: list[str] = []
 
         def read() -> None:
@@ -161,15 +167,35 @@ class Scheduler:
                     for name in announced or ():
                         self._news.put(name)
 
-        reader = threading.Thread(target=read, daemon=True)
+        def wait() -> None:
+            nonlocal cpu_seconds
+            _, status, usage = os.wait4(process.pid, 0)
+            cpu_seconds, process.returncode = usage.ru_utime + usage.ru_stime, os.waitstatus_to_exitcode(status)
+            is_over.set()
+
+        reader, waiter = (threading.Thread(target=target, daemon=True) for target in (read, wait))
         reader.start()
-        _, status, usage = os.wait4(process.pid, 0)
-        process.returncode, seconds = os.waitstatus_to_exitcode(status), self._now() - began
+        waiter.start()
+        is_over.wait(self._limit_s)
+        failure, processes = None, ""
+        if process.returncode is None:
+            failure = "interrupted" if self._is_interrupted else f"it did not end within {self._limit_s:.0f} s"
+            processes = tree(process.pid)
+            _stop(process.pid, waiter)
+        elif process.returncode != 0:
+            failure = f"exit status {process.returncode}"
+        seconds = self._now() - began
         # A process that it left behind may hold the pipe open.
         reader.join(GRACE_S)
-        output, failure = "".join(lines), None
-        if process.returncode != 0:
-            failure = "interrupted" if self._is_interrupted else f"exit status {process.returncode}"
-        elif not re.search(job.must_print, output):
+        output = "".join(lines)
+        if failure is None and not re.search(job.must_print, output):
             failure = f"it did not print {job.must_print!r}"
-        self._news.put(Outcome(job.name, failure, output, began, seconds, usage.ru_utime + usage.ru_stime))
+        self._news.put(Outcome(job.name, failure, output, began, seconds, cpu_seconds, processes))
+
+
+def _stop(group: int, waiter: threading.Thread) -> None:
+    """A process that the kernel holds may outlast even this."""
+    for number in signal.SIGTERM, signal.SIGKILL:
+        with suppress(ProcessLookupError):
+            os.killpg(group, number)
+        waiter.join(GRACE_S)

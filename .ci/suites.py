@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from costs import cost_of, entry_for
-from scheduler import Job, Suite
+from scheduler import LIMIT_S, Job, Suite
 
 ROOT = Path(__file__).resolve().parent.parent
 CONSOLE = ROOT / "crates/server/console"
@@ -58,7 +58,7 @@ class Selection:
 
 
 def output_of(*command: str) -> str:
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, cwd=ROOT).stdout
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, cwd=ROOT, timeout=LIMIT_S).stdout
 
 
 def program_name(manifest: str, target: Mapping[str, Any]) -> str:

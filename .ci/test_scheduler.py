@@ -1,11 +1,15 @@
 """No failed or missing job may pass, and no more may run at once than there are cores."""
 
+import sys
 import tempfile
+import time
 import unittest
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
+from processes import tree
 from scheduler import Job, Outcome, Scheduler, Suite
 
 
@@ -61,3 +65,22 @@ class Scheduling(unittest.TestCase):
         scheduler.interrupt()
         failures = [(outcome.name, outcome.failure) for outcome in scheduler.run()]
         self.assertEqual(failures, [("runs", "interrupted"), ("waits", "not run")])
+
+    @unittest.skipUnless(sys.platform == "linux", "it reads /proc")
+    def test_a_job_past_its_limit_fails_with_its_output_and_its_processes(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        # It ignores SIGTERM, and one of its children is stopped.
+        script = "trap '' TERM; sleep 601 & kill -STOP $!; echo so far; : >ready; sleep 602"
+
+        def once_ready(leader: int) -> str:
+            for _ in range(1200):
+                if (folder / "ready").exists() and "[1 T " in tree(leader):
+                    break
+                time.sleep(0.1)
+            return tree(leader)
+
+        self.enterContext(patch("scheduler.tree", once_ready))
+        suites = [suite(replace(shell("hangs", script), folder=folder))]
+        (outcome,) = Scheduler(suites, 8, lambda _: None, limit_s=1).run()
+        self.assertEqual((outcome.failure, outcome.output), ("it did not end within 1 s", "so far\n"))
+        self.assertRegex(outcome.processes, r"(?s)^\d+ \[1 .*\] sh -c trap.*\n  \d+ \[1 T ")

@@ -4,6 +4,7 @@ import argparse
 import math
 import signal
 import sys
+import threading
 from pathlib import Path
 
 from checker import history
@@ -15,13 +16,21 @@ from checker.provider import Provider
 
 
 def record(options: argparse.Namespace) -> bool:
+    # Python runs a handler only in the main thread, which sleeps on if another thread takes the signal. So every
+    # thread inherits this mask, and one of them waits for the signal.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     provider = Provider(options.provider, options.provider_pem) if options.provider else None
     load = Load(options.cluster, options.out, options.seed, options.ca, options.funds, provider)
-    signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
+    threading.Thread(target=stop_at_sigterm, args=[load.stop], daemon=True).start()
     load.prepare()
     load.run(options.seconds, options.clients, options.summons)
     load.finish()
     return True
+
+
+def stop_at_sigterm(stop: threading.Event) -> None:
+    signal.sigwait([signal.SIGTERM])
+    stop.set()
 
 
 def judge(options: argparse.Namespace) -> bool:

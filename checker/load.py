@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
@@ -84,7 +84,10 @@ class Load:
         Bookkeeper(examiner.call, examiner.random).list_tokens()
 
     def run(self, seconds: float, analysts: int, summons: Path | None = None) -> None:
-        """Ends early once `stop` is set. If the file `summons` appears, it examines the cluster and deletes that."""
+        """Ends early once `stop` is set or a client fails.
+
+        If the file `summons` appears, it examines the cluster and deletes that.
+        """
         deadline = time.monotonic() + seconds
 
         def work(step: Callable[[], None]) -> None:
@@ -115,7 +118,10 @@ class Load:
         steps = [administer, contend, *(visitor.step for visitor in visitors)]
         with ThreadPoolExecutor(len(steps) + len(self.client.nodes)) as pool:
             jobs = [pool.submit(work, step) for step in steps]
-            for job in jobs + [pool.submit(watch, node) for node in self.client.nodes]:
+            jobs += [pool.submit(watch, node) for node in self.client.nodes]
+            for job in as_completed(jobs):
+                if job.exception():
+                    self.stop.set()
                 job.result()
 
     def _administer(self) -> None:

@@ -3,7 +3,7 @@
 use crate::oracle::Funds;
 use crate::process::{Family, Process, free_ports, run};
 use crate::rpc::{Position, Rpc};
-use crate::wait::{POLL_INTERVAL, until};
+use crate::wait::{PATIENCE, POLL_INTERVAL, until};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
@@ -100,8 +100,10 @@ impl Signer {
         let urls = Vec::from_iter(replicas.iter().map(|replica| format!("{}/rpc", replica.rpc.url()))).join(" ");
         let process = site.process("signer", &["signer", "--key", &key, "--listen", &listen, "--rpc", &urls]);
         process.start()?;
+        let started = std::time::Instant::now();
         while std::net::TcpStream::connect(&listen).is_err() {
             anyhow::ensure!(process.take_exit().is_none(), "the signer ended: {}", process.last_words(5));
+            anyhow::ensure!(started.elapsed() < PATIENCE, "the signer does not listen: {}", process.last_words(5));
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(Self { url: format!("http://{listen}"), process })

@@ -397,21 +397,14 @@ impl Run {
     /// Returns why the scenario failed, if it did, and its record. Its folder is kept if it failed or was slow.
     async fn one(&self, path: &Path) -> Result<(Option<String>, Vec<record::Entry>)> {
         let dir = self.local.scratch(&path.file_stem().unwrap_or_default().to_string_lossy())?;
-        let mut command = scenario::run_apart(&std::env::current_exe()?);
-        command.arg("run-one").arg(path).arg(self.local.binary()?).arg(dir.path());
-        let output = command.output().await.context("cannot run unshare")?;
-        let (passed, text) = (output.status.success(), [output.stdout, output.stderr].concat());
-        print!(
-            "== {}: {}\n{}",
-            path.display(),
-            if passed { "passed" } else { "FAILED" },
-            String::from_utf8_lossy(&text)
-        );
+        let arguments = [Path::new("run-one"), path, &self.local.binary()?, dir.path()];
+        let (passed, text) = scenario::run_apart(&std::env::current_exe()?, &arguments, dir.path()).await?;
+        print!("== {}: {}\n{text}", path.display(), if passed { "passed" } else { "FAILED" });
         let entries = record::read(&dir.path().join(RECORD_FILE)).unwrap_or_default();
         if !passed || (self.timed && !Timing::of(&entries).within_limits()) {
             println!("its record and logs are in {}", dir.keep().display());
         }
-        let (seed, cause) = (Scenario::read(path)?.seed, first_cause(&String::from_utf8_lossy(&text)));
+        let (seed, cause) = (Scenario::read(path)?.seed, first_cause(&text));
         Ok(((!passed).then(|| format!("FAILED {}, seed {seed}: {cause}", path.display())), entries))
     }
 }

@@ -1,16 +1,17 @@
 //! Child processes that never outlive the harness.
 
-use anyhow::{Context, Result, anyhow};
+use crate::wait::PATIENCE;
+use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Ports handed to children. They lie below the ephemeral range, so no outgoing connection takes a dead node's port.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
@@ -114,9 +115,7 @@ impl Process {
 
     /// The last lines that the process printed.
     pub fn last_words(&self, lines: usize) -> String {
-        let log = fs::read(&self.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        log.lines().skip(log.lines().count().saturating_sub(lines)).collect::<Vec<_>>().join("\n")
+        last_lines(&self.log, lines)
     }
 
     /// Linux only.
@@ -151,11 +150,19 @@ impl Drop for Process {
     }
 }
 
+pub(crate) fn last_lines(log: &Path, count: usize) -> String {
+    let log = fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    log.lines().skip(log.lines().count().saturating_sub(count)).collect::<Vec<_>>().join("\n")
+}
+
 /// Sends a signal, named without `SIG`, to one process. After `STOP` it waits for the stop, unless a disk holds that up.
 pub fn signal(pid: u32, name: &str) -> Result<()> {
     kill(Pid::from_raw(pid.try_into()?), format!("SIG{name}").parse::<Signal>()?)?;
+    let sent = Instant::now();
     // The other threads go on until the first has had a core, and has stopped them.
     while name == "STOP" && stat(pid).is_ok_and(|stat| stat.starts_with(['R', 'S'])) {
+        ensure!(sent.elapsed() < PATIENCE, "process {pid} does not stop");
         std::thread::sleep(Duration::from_millis(1));
     }
     Ok(())

@@ -4,13 +4,15 @@ use super::file::{Lane, Scenario};
 use super::network::ROUTER;
 use crate::chain::{Chain, Site};
 use crate::process::{Process, run};
-use crate::wait::{PATIENCE, require, within};
-use anyhow::{Context, Result, ensure};
+use crate::wait::{PATIENCE, require, until, within};
+use anyhow::{Context, Result, bail, ensure};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// For its last questions, and again for its verdict.
+const LAST_STEP_LIMIT: Duration = PATIENCE.saturating_mul(5);
+
 const SUMMONS: &str = "checker.summons";
 const PROVIDER_PEM: &str = "provider.pem";
 const LINES_SHOWN: usize = 200;
@@ -91,20 +93,24 @@ impl<'a> Checker<'a> {
 }
 
 fn start(site: &Site, verb: &str, arguments: &[String]) -> Result<Process> {
-    let command = ["python3", "-m", "checker", verb].map(str::to_owned).into_iter().chain(arguments.iter().cloned());
-    let process = Process::new(&site.family, command.collect(), site.log(&format!("checker-{verb}")));
+    let command = ["python3", "-X", "faulthandler", "-m", "checker", verb].map(str::to_owned);
+    let process = Process::new(&site.family, [&command, arguments].concat(), site.log(&format!("checker-{verb}")));
     process.start()?;
     Ok(process)
 }
 
-/// Has no deadline, since the checker has its own for every wait.
 async fn outcome(process: &Process) -> Result<String> {
-    loop {
-        if let Some(status) = process.take_exit() {
-            let output = process.last_words(LINES_SHOWN);
-            ensure!(status.success(), "the checker ended with {status}\n{output}");
-            return Ok(output);
+    let exit = || async { process.take_exit().context("it still runs") };
+    let status = match within(LAST_STEP_LIMIT, "the checker to end", exit).await {
+        Ok(status) => status,
+        Err(overdue) => {
+            // It then prints where each thread stands.
+            process.signal("ABRT")?;
+            until("the checker to abort", exit).await?;
+            bail!("{overdue:#}\n{}", process.last_words(LINES_SHOWN));
         }
-        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
-    }
+    };
+    let output = process.last_words(LINES_SHOWN);
+    ensure!(status.success(), "the checker ended with {status}\n{output}");
+    Ok(output)
 }

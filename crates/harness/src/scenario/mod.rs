@@ -1,5 +1,6 @@
 //! Runs a real cluster through a scenario's faults under load, and checks the record. Linux only.
 
+mod apart;
 mod archive;
 mod checker;
 mod file;
@@ -13,6 +14,7 @@ mod source_faults;
 mod succession;
 mod voters;
 
+pub use apart::run_apart;
 pub use file::Scenario;
 
 use crate::chain::{Chain, Site};
@@ -32,6 +34,8 @@ use nemesis::Nemesis;
 use newcomers::Newcomers;
 use rand::prelude::*;
 use std::cell::Cell;
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use succession::Succession;
@@ -54,15 +58,11 @@ const UNMINED_BLOCK: u64 = 900_000_000;
 /// Further members of the ledger have no vote.
 const MAX_VOTERS: usize = 5;
 
-/// Runs a command in namespaces of its own, where it may build networks and mount disks, root or not.
-pub fn run_apart(program: &Path) -> tokio::process::Command {
-    let mut command = tokio::process::Command::new("unshare");
-    command.args(["--map-root-user", "--net", "--mount"]).arg(program).kill_on_drop(true);
-    command
-}
-
 /// Runs one scenario in this process, which [`run_apart`] must have started, and returns the judges' reports.
 pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
+    let (steps, began) = (File::create(site.log("steps"))?, now());
+    let begin = |step: &str| writeln!(&steps, "from {:.0} s: {step}", now() - began);
+    begin("setting up")?;
     network::build(scenario.nodes.len())?;
     let mut profile = scenario.chain.clone();
     if scenario.analysts > 0 {
@@ -88,12 +88,14 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let newcomers = checker.is_none().then(|| Newcomers::draw(&chain, &cluster.clients, &recorder));
     let newcomers = OptionFuture::from(newcomers).await.transpose()?;
     let trial = async {
+        begin("the faults")?;
         let nemesis =
             Nemesis::new(scenario, &chain, &cluster, &archive, &recorder, checker.as_ref(), succession.as_ref());
         tokio::select! {
             inflicted = inflict(scenario, &nemesis) => inflicted?,
             Some(failed) = OptionFuture::from(newcomers.as_ref().map(|it| it.ask_forever(scenario.seed))) => failed?,
         }
+        begin("healing")?;
         heal(&chain, &cluster, &recorder).await?;
         OptionFuture::from(newcomers.as_ref().map(|it| it.insist(chain.history_end()))).await.transpose().map(drop)
     };
@@ -104,9 +106,11 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     // A fault that failed was not undone, so the checker's last questions would only wait out their time.
     let checker = checker.filter(|_| outcome.is_ok());
     recorder.push(Entry::End { unhealed: outcome.err().map(|error| format!("{error:#}")).into_iter().collect() });
+    begin("the last questions")?;
     load.finish().await?;
     chain.start().await?;
     let recorded = OptionFuture::from(checker.as_ref().map(Checker::finish)).await;
+    begin("judging")?;
     cluster.kill()?;
     let successors = succession.map(Succession::end).transpose()?;
     let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
