@@ -3,14 +3,21 @@
 use crate::rig::{Cluster, KEEP, eventually, noise};
 use anyhow::Result;
 use archive::Fault;
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
+
+/// A request to `n0` that has been polled once. That is done on the test's only worker, or the writer could finish meanwhile.
+async fn begin_recording(cluster: &Cluster, question: &str) -> Result<BoxFuture<'static, Result<()>>> {
+    let mut recording = cluster.log(0).request("ana", question.into()).record(Ok(None)).boxed();
+    let (first, recording) = tokio::spawn(async move { (futures::poll!(&mut recording), recording) }).await?;
+    assert!(first.is_pending());
+    Ok(recording)
+}
 
 /// Of two nodes, only `n1` takes the question's entry, and then neither takes any line.
 async fn with_a_refused(question: &str) -> Result<Cluster> {
     let cluster = Cluster::of(2).await?;
     cluster.set_free(0, 0)?;
-    let mut recording = Box::pin(cluster.log(0).request("ana", question.into()).record(Ok(None)));
-    assert!(recording.as_mut().now_or_never().is_none());
+    let recording = begin_recording(&cluster, question).await?;
     eventually("one copy", async || cluster.holders(question) == [1]).await;
     cluster.set_free(1, 0)?;
     assert!(recording.await.is_err());
@@ -25,7 +32,7 @@ async fn is_shown_as_refused(cluster: &Cluster, question: &str) -> Result<bool> 
     Ok(!entry.unfinished && entry.error.is_some())
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_refusal_that_no_spool_takes_goes_into_the_next_round() -> Result<()> {
     let mut cluster = with_a_refused("asked").await?;
     assert!(is_shown_as_refused(&cluster, "asked").await?);
@@ -34,7 +41,7 @@ async fn a_refusal_that_no_spool_takes_goes_into_the_next_round() -> Result<()> 
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_refusal_reaches_the_spools_once_they_take_lines_again() -> Result<()> {
     let mut cluster = with_a_refused("asked").await?;
     cluster.nodes.values().for_each(|node| node.archive.set(Fault::Gone));
@@ -48,7 +55,7 @@ async fn a_refusal_reaches_the_spools_once_they_take_lines_again() -> Result<()>
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn while_many_refusals_wait_no_entry_is_written_as_answered_on_trial() -> Result<()> {
     let cluster = with_a_refused(&noise(2 << 20)).await?;
     cluster.set_free(1, 1 << 30)?;
@@ -60,15 +67,15 @@ async fn while_many_refusals_wait_no_entry_is_written_as_answered_on_trial() -> 
     cluster.ask(0, "answered").await
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_client_that_leaves_while_its_entry_is_written_has_had_no_answer() -> Result<()> {
     let cluster = Cluster::of(3).await?;
-    assert!(cluster.log(0).request("ana", "left".into()).record(Ok(None)).now_or_never().is_none());
+    drop(begin_recording(&cluster, "left").await?);
     assert!(is_shown_as_refused(&cluster, "left").await?);
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn known_issue_a_refusal_that_no_disk_took_dies_with_its_node() -> Result<()> {
     let mut cluster = with_a_refused("asked").await?;
     cluster.restart([0], KEEP).await?;

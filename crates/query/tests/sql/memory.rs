@@ -6,8 +6,8 @@ use admission::{Account, Backstop, Gauge, Usage};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Command, Ownership};
 use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, QueryError};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -54,25 +54,27 @@ async fn an_unread_export_is_charged_for_its_parts_too() {
 #[tokio::test]
 async fn a_scan_of_the_breaks_reserves_its_memory_before_it_reads_and_ends_with_its_statement() {
     let reads = Arc::new(());
-    let under_way = Arc::downgrade(&reads);
+    let (under_way, account) = (Arc::downgrade(&reads), Arc::new(OnceLock::<Account>::new()));
+    let (charged_to, (report, mut used_at_reads)) = (account.clone(), tokio::sync::mpsc::unbounded_channel());
     let source: query::BreaksSource = Arc::new(move |_, _| {
         let read = under_way.upgrade();
+        let _ = report.send(charged_to.get().map(Account::used));
         Box::pin(async move { (std::future::pending().await, read).0 })
     });
     let configure = |config: &mut Config| (config.breaks, config.memory_bytes) = (Some(source.clone()), 64 * MIB);
     let cluster = Cluster::empty(None, configure).await.filled().await;
-    let (memory, count) =
-        (cluster.engine().memory("analyst"), || cluster.ask("select count(*) from breaks", Ask::default()));
-    let reads_are = async |count: usize| {
-        while Arc::strong_count(&reads) != 1 + count {
+    let memory = account.get_or_init(|| cluster.engine().memory("analyst"));
+    let count = || cluster.ask("select count(*) from breaks", Ask::default());
+    tokio::select! {
+        answer = count() => panic!("{answer:?}"),
+        used = used_at_reads.recv() => assert!(used.flatten() >= Some(6 * MIB), "{used:?}"),
+    }
+    let reads_end = async {
+        while Arc::strong_count(&reads) > 1 {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::select! {
-        answer = count() => panic!("{answer:?}"),
-        () = reads_are(1) => assert!(memory.used() >= 6 * MIB),
-    }
-    within(Duration::from_secs(120), reads_are(0)).await.expect("it ends");
+    within(Duration::from_secs(120), reads_end).await.expect("it ends");
     let _others = memory.hold(60 * MIB);
     assert!(within(Duration::from_secs(120), count()).await.expect("it is refused").is_err());
 }

@@ -32,7 +32,7 @@ async fn saved_on(rooms: &[u64]) -> (Arc<LocalLedger>, Workpapers) {
     };
     let ledger = LocalLedger::new(node(0));
     ledger.apply(Command::Found(Genesis::default().into())).unwrap();
-    ["ann", "bob"].into_iter().for_each(|name| drop(ledger.apply(Command::PutUser(admin(name))).unwrap()));
+    ["ann", "bob", "eve"].into_iter().for_each(|name| drop(ledger.apply(Command::PutUser(admin(name))).unwrap()));
     (1..rooms.len()).for_each(|nth| drop(ledger.join(node(nth))));
     for (nth, &bytes) in rooms.iter().enumerate() {
         ledger.apply(Command::SetCapacity { node: node(nth).name, bytes, cache_bytes: None }).unwrap();
@@ -77,11 +77,17 @@ async fn attachments_and_their_copies_take_a_tenth_of_the_stores() {
         explain(&papers, Some(own - 1)).await.expect("the same file is stored once");
         assert!(matches!(explain(&papers, Some(2)).await, Err(Error::Limit(_))), "{rooms:?}");
         explain(&papers, Some(1)).await.unwrap();
-        assert!(matches!(explain_as("bob", &papers, Some(most / 4)).await, Err(Error::Limit(_))), "{rooms:?}");
-        explain_as("bob", &papers, Some(most / 6)).await.unwrap();
+        // The two shares together fit no other size of the whole.
+        let next = ((most - own) * 3).div_ceil(4);
+        assert!(matches!(explain_as("bob", &papers, Some(next + 1)).await, Err(Error::Limit(_))), "{rooms:?}");
+        explain_as("bob", &papers, Some(next)).await.unwrap();
+        explain_as("eve", &papers, Some(4)).await.unwrap();
 
-        ledger.apply(Command::SetCapacity { node: "n0".into(), bytes: 9000, cache_bytes: Some(10) }).unwrap();
-        assert!(matches!(explain(&papers, Some(3)).await, Err(Error::Limit(_))));
+        for (nth, &bytes) in rooms.iter().enumerate() {
+            let node = format!("n{nth}").as_str().into();
+            ledger.apply(Command::SetCapacity { node, bytes, cache_bytes: Some(10) }).unwrap();
+        }
+        assert!(matches!(explain_as("eve", &papers, Some(3)).await, Err(Error::Limit(_))), "{rooms:?}");
         explain(&papers, None).await.expect("a note needs none of that room");
     }
 }

@@ -197,6 +197,8 @@ async fn a_lost_file_of_entries_stops_only_the_packages_that_need_it_until_it_is
 
     let key = key.join("wrapping.key");
     let from = ["--archive", &it.location, "--wrapping-key", text(&key), "--accept-missing-blocks"];
+    // Breaks' numbers skip to the time of the restore, past any that a lost entry may have given.
+    let skipped = jiff::Timestamp::now().as_microsecond();
     let restored = it.restore("restored", &from)?;
     let (_running, admin) = (it.start(&restored)?, Desk::of_admin(it.dir(), &restored));
     assert_eq!(until("another fund's package", || admin.package("Elm", "Q2")).await?, "none");
@@ -211,8 +213,8 @@ async fn a_lost_file_of_entries_stops_only_the_packages_that_need_it_until_it_is
     until("the loss to be known", || admin.run(0, "breaks give-up")).await?;
     admin.run(1, &save("oak")).await?;
     let (oak, elm) = (admin.package("Oak", "Q2").await?, admin.package("Elm", "Q2").await?);
-    let first: u64 = elm.strip_prefix("B-").and_then(|it| it.strip_suffix(" 6 open")).context(elm.clone())?.parse()?;
-    assert!(first > 1 && oak == format!("B-{} 5 open", first + 1), "{oak}, {elm}");
+    let first: i64 = elm.strip_prefix("B-").and_then(|it| it.strip_suffix(" 6 open")).context(elm.clone())?.parse()?;
+    assert!(first > skipped && oak == format!("B-{} 5 open", first + 1), "{oak}, {elm}");
     let said = admin.run(0, "certify Oak --period Q2 --out warned/").await?;
     let page = fs::read_to_string(it.dir().join("warned/index.html"))?;
     assert!([said, page].iter().all(|it| it.contains("WARNING: The entries 1 to 1")));

@@ -1,0 +1,13 @@
+# Tests that raced what they tested
+
+**Found by** the full run of the checks on a very busy machine, and then by a model's reading of the tests that are new since 0.7.0. The product was right in each.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_scan_of_the_breaks_reserves_its_memory…`, which failed in that run | It asserted the charge in a handler of `select!`. By then the statement has been dropped, and other threads are giving its memory back | It notes the charge inside the read itself. That is stricter, since a reservation made just after the read began would have passed |
+| The five tests of `retractions.rs`, not seen to fail | They require a request's first poll to be pending, but a writer on another thread may finish while that poll waits for a core | That poll runs on the only worker |
+
+**A wrong guess** about the first was that the count of references rose before the reservation. It rises only in the read.
+
+**Two tests had become weaker,** and are strict again. That of the attachments' room now pins two users' shares to the byte, which only one total fits. Its last refusal
+came from a share that was full already, and now comes from the smaller stores. That of a lost file of entries requires breaks' numbers to skip past the time of the restore.
