@@ -3,7 +3,7 @@
 use super::entry::{List, Resolved, each_resolved};
 use super::fingerprint::{of_account, of_token};
 use super::key::Key;
-use super::lanes::{Busy, Lane};
+use super::lanes::{Busy, Lane, PARALLEL_BYTES};
 use super::shard::{self, Account, Accounts, Footer, PIECE_PAGES, POINTER_BYTES, Pointer};
 use super::sums::{self, ITEMS, LEVELS, TOKENS};
 use super::{Malformed, require, terms};
@@ -104,8 +104,12 @@ impl<'a> Shard<'a> {
             }
             (Account::Busy(busy), true) => {
                 require(accounts.next().and_then(|_| accounts.next())?.is_none())?;
-                let lanes = busy.table.lanes.iter().map(|lane| self.lane(&busy, lane, room));
-                let legs: Fingerprint = lanes.sum::<Result<_, _>>()?;
+                let (lanes, check) = (&busy.table.lanes, |room: &mut Room<'a>, lane| self.lane(&busy, lane, room));
+                let legs: Result<Fingerprint, _> = match busy.table.len as usize {
+                    PARALLEL_BYTES.. => lanes.par_iter().with_max_len(1).map_init(Room::default, check).sum(),
+                    _ => lanes.iter().map(|lane| check(room, lane)).sum(),
+                };
+                let legs = legs?;
                 (first, Fingerprint { sum: legs.sum.wrapping_mul(of_account(&first.address())), ..legs })
             }
             _ => return Err(Malformed),

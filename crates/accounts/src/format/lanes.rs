@@ -11,6 +11,7 @@ use corvid::{Height, varint};
 use fearless_simd::{Level, dispatch};
 use itertools::Itertools;
 use ledger::Contracts;
+use rayon::prelude::*;
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -21,6 +22,12 @@ const LANE_BYTES: u64 = 48 << 10;
 
 /// The entries of a lane's first stretches. Later ones grow with the root of its length, and so does their number.
 const STRETCH_ENTRIES: u64 = 128;
+
+/// The lanes of an account with so many bytes are shared among the threads.
+pub const PARALLEL_BYTES: usize = 2 << 20;
+
+/// They are written in about so many rounds, since a round's take their memory twice.
+const ROUNDS: usize = 4;
 
 /// The most that a table takes: three numbers of up to seven bytes for each lane.
 pub const TABLE_BYTES: usize = STREAMS * (1 + FINEST * 3 * 7);
@@ -179,66 +186,120 @@ pub fn write<'a>(
         }
     }
 
-    let (start, mut table, mut writer) = (out.len(), Vec::new(), Writer::new(out));
-    for (dealt, copied) in dealt.into_iter().zip(copied) {
-        table.push(dealt.len().ilog2() as u8);
-        for (mut entries, lists) in dealt.into_iter().zip(copied) {
-            if !stored.is_empty() {
-                entries.sort_by_key(|entry| entry.block());
-            }
-            let failure = Cell::new(Ok(()));
-            let of_list = |mut list: List<'a>| {
-                let failure = &failure;
-                std::iter::from_fn(move || list.next().inspect_err(|&it| failure.set(Err(it))).ok()?.map(|it| it.0))
-            };
-            let bytes = entries.iter().map(|it| it.len()).chain(lists.iter().map(|it| it.bytes().len())).sum();
-            match lists.is_empty() {
-                true => writer.put_lane(prefetching(&entries), bytes, &mut table)?,
-                false => {
-                    let is_before = |a: &Entry<'_>, b: &Entry<'_>| a.block() < b.block();
-                    let all =
-                        lists.into_iter().map(of_list).kmerge_by(is_before).merge_by(prefetching(&entries), is_before);
-                    writer.put_lane(all, bytes, &mut table)?;
-                }
-            }
-            failure.get()?;
+    let unwritten = dealt.into_iter().flatten().zip(copied.into_iter().flatten());
+    let mut unwritten = Vec::from_iter(unwritten.map(|(entries, lists)| Unwritten::new(entries, lists)));
+    let (start, is_sorted) = (out.len(), stored.is_empty());
+    let Written { lens, marks, end } = match unwritten.iter().map(|it| it.bytes).sum() {
+        bytes @ PARALLEL_BYTES.. => write_in_parallel(out, &mut unwritten, is_sorted, bytes / ROUNDS)?,
+        _ => write_in_turn(out, &mut unwritten, is_sorted)?,
+    };
+    let (mut table, mut lens) = (Vec::new(), lens.into_iter());
+    for bits in bits {
+        table.push(bits);
+        for lens in lens.by_ref().take(1 << bits) {
+            lens[..if lens[0] == 0 { 1 } else { lens.len() }]
+                .iter()
+                .for_each(|&len| varint::put(len as u64, &mut table));
         }
     }
-    let Writer { marks, end, .. } = writer;
     table.extend(marks);
     out.insert(start, &table);
     Ok(end)
 }
 
-struct Writer<'a, 'e> {
-    out: &'a mut Buffer,
+/// What goes into one lane.
+struct Unwritten<'a> {
+    entries: Vec<Entry<'a>>,
+    lists: Vec<List<'a>>,
+    bytes: usize,
+}
+
+impl<'a> Unwritten<'a> {
+    fn new(entries: Vec<Entry<'a>>, lists: Vec<List<'a>>) -> Self {
+        let bytes = entries.iter().map(|it| it.len()).chain(lists.iter().map(|it| it.bytes().len())).sum();
+        Self { entries, lists, bytes }
+    }
+}
+
+/// What the table and the marks say of some lanes.
+#[derive(Default)]
+struct Written {
+    /// The bytes of each lane's marks, list and saved sums.
+    lens: Vec<[usize; 3]>,
     marks: Vec<u8>,
-    sums: Sums<'e>,
-    /// The open lane's saved sums.
-    saved: Buffer,
     /// The block after the last entry.
     end: Height,
 }
 
-impl<'a, 'e> Writer<'a, 'e> {
-    fn new(out: &'a mut Buffer) -> Self {
-        Self { out, marks: Vec::new(), sums: Sums::default(), saved: Buffer::default(), end: 0 }
+/// Each thread writes a lane apart, and those of about `round_bytes` are then copied to `out`.
+fn write_in_parallel(
+    out: &mut Buffer,
+    mut lanes: &mut [Unwritten<'_>],
+    is_sorted: bool,
+    round_bytes: usize,
+) -> Result<Written, Malformed> {
+    let write_apart = |lane: &mut Unwritten<'_>| {
+        let mut own = Buffer::with_capacity(lane.bytes + lane.bytes / 8);
+        write_in_turn(&mut own, std::slice::from_mut(lane), is_sorted).map(|written| (own, written))
+    };
+    let mut all = Written::default();
+    while !lanes.is_empty() {
+        let starts = lanes.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.bytes)));
+        let count = starts.take_while(|&start| start < round_bytes).count();
+        let round = lanes.split_off_mut(..count).expect("they were counted");
+        for (own, written) in round.par_iter_mut().with_max_len(1).map(write_apart).collect::<Result<Vec<_>, _>>()? {
+            out.extend(own.as_slice());
+            all.lens.extend(written.lens);
+            all.marks.extend(written.marks);
+            all.end = all.end.max(written.end);
+        }
     }
+    Ok(all)
+}
 
+fn write_in_turn<'a>(out: &mut Buffer, lanes: &mut [Unwritten<'a>], is_sorted: bool) -> Result<Written, Malformed> {
+    let mut writer = Writer { out, written: Written::default(), sums: Sums::default(), saved: Buffer::default() };
+    for Unwritten { entries, lists, bytes } in lanes {
+        if !is_sorted {
+            entries.sort_by_key(|entry| entry.block());
+        }
+        let failure = Cell::new(Ok(()));
+        let of_list = |mut list: List<'a>| {
+            let failure = &failure;
+            std::iter::from_fn(move || list.next().inspect_err(|&it| failure.set(Err(it))).ok()?.map(|it| it.0))
+        };
+        match lists.is_empty() {
+            true => writer.put_lane(prefetching(entries), *bytes)?,
+            false => {
+                let is_before = |a: &Entry<'_>, b: &Entry<'_>| a.block() < b.block();
+                let all = lists.drain(..).map(of_list).kmerge_by(is_before).merge_by(prefetching(entries), is_before);
+                writer.put_lane(all, *bytes)?;
+            }
+        }
+        failure.get()?;
+    }
+    Ok(writer.written)
+}
+
+struct Writer<'a, 'e> {
+    out: &'a mut Buffer,
+    written: Written,
+    sums: Sums<'e>,
+    /// The open lane's saved sums.
+    saved: Buffer,
+}
+
+impl<'e> Writer<'_, 'e> {
     /// The entries are in order, and take about so many `bytes`.
-    fn put_lane(
-        &mut self,
-        entries: impl Iterator<Item = Entry<'e>>,
-        bytes: usize,
-        table: &mut Vec<u8>,
-    ) -> Result<(), Malformed> {
-        let (starts, mut entries, saved) = ([self.marks.len(), self.out.len()], entries.peekable(), &mut self.saved);
+    fn put_lane(&mut self, entries: impl Iterator<Item = Entry<'e>>, bytes: usize) -> Result<(), Malformed> {
+        let Written { lens, marks, end } = &mut self.written;
+        let (starts, mut entries, saved) = ([marks.len(), self.out.len()], entries.peekable(), &mut self.saved);
         saved.clear();
         let Some(mut block) = entries.peek().map(|entry| entry.block()) else {
-            table.push(0);
+            lens.push([0; 3]);
             return Ok(());
         };
-        varint::put(block, &mut self.marks);
+        varint::put(block, marks);
         self.sums.start(bytes);
         let mut count = 0u64;
         while entries.peek().is_some() {
@@ -255,12 +316,11 @@ impl<'a, 'e> Writer<'a, 'e> {
             let lens = self.sums.save(count, entries.peek().is_none(), saved);
             let flags = lens.iter().rev().fold(0, |flags, len| flags << 1 | u64::from(len.is_some()));
             let numbers = [block - before.0, (self.out.len() - before.1) as u64, (count - before.2) << LEVELS | flags];
-            numbers.into_iter().chain(lens.into_iter().flatten()).for_each(|it| varint::put(it, &mut self.marks));
+            numbers.into_iter().chain(lens.into_iter().flatten()).for_each(|it| varint::put(it, marks));
         }
-        let lens = [self.marks.len() - starts[0], self.out.len() - starts[1], saved.len()];
-        lens.into_iter().for_each(|len| varint::put(len as u64, table));
+        lens.push([marks.len() - starts[0], self.out.len() - starts[1], saved.len()]);
         self.out.extend(saved.as_slice());
-        self.end = self.end.max(block + 1);
+        *end = (*end).max(block + 1);
         Ok(())
     }
 }

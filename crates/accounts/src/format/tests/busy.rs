@@ -93,3 +93,27 @@ fn a_wrong_bit_in_saved_sums_or_marks_is_found() {
         assert!(wrong != right, "byte {at} of {range:?}");
     }
 }
+
+#[test]
+fn an_account_whose_lanes_are_shared_among_threads_keeps_every_leg_through_a_merge() {
+    let mut chain = chain();
+    let Segment { mut pages, contracts, .. } = chain.segments.remove(0);
+    let page = pages.remove(0);
+    // The two runs take turns, with 20,000 blocks each.
+    let segment = |span: Span| {
+        let rows = page.rows[span.start as usize..span.end as usize].to_vec();
+        let irregular = page.irregular[span.start as usize..span.end as usize].to_vec();
+        let (contracts, accounts, items) = (page.contracts.clone(), page.accounts.clone(), page.items.clone());
+        vec![Transfers { rows, irregular, contracts, accounts, items, ..Transfers::default() }]
+    };
+    let spans = (0..BLOCKS).step_by(20_000).map(|start| Span::new(start, start + 20_000));
+    chain.segments = spans.map(|span| Segment { span, pages: segment(span), contracts: contracts.clone() }).collect();
+    let turns = |first| Vec::from_iter((first..chain.segments.len()).step_by(2));
+    let inputs = [0, 1].map(|first| Run::build(&chain, &turns(first), Family::Balances, 0));
+    let (merged, _) = Run::merge(&inputs, 0, &chain.contracts);
+    let whole = Run::build(&chain, &Vec::from_iter(0..chain.segments.len()), Family::Balances, 0);
+    let table = lanes::Table::read(&merged.shelf.0[0][shard::BUSY_HEAD..]).unwrap();
+    assert!(table.lanes.iter().map(|it| it.list.end - it.list.start).sum::<u64>() > lanes::PARALLEL_BYTES as u64);
+    assert!(merged.shelf.0 == whole.shelf.0);
+    merged.check(&chain, Family::Balances, &mut Dice(3));
+}
