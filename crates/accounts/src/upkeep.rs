@@ -14,7 +14,7 @@ use runs::{Built, Error, MergePolicy, Offer, Spans};
 use segment::{Decoder, Reader};
 use std::sync::Arc;
 use std::time::Duration;
-use store::Store;
+use store::{Owners, Store};
 
 /// For each worker core, the memory of the legs that make one run. A second run fills while that is written.
 const RUN_BYTES_PER_CORE: u64 = 128 << 20;
@@ -294,7 +294,10 @@ impl runs::Index for Upkeep {
         let least = least_shard_bits(runs::owner_bits(view), inputs.iter().map(|run| run.checksum.count).sum());
         let bytes = sizes.iter().flatten().sum::<u64>() >> u8::from(inputs.len() >= MANY_INPUTS);
         let fits = sizes.iter().map(|shards| busiest_account_bytes(shards)).sum::<u64>() <= MOST_ACCOUNT_BYTES;
-        fits.then(|| format::shape_for(bytes, shard_bits.max(least)))
+        let shape = format::shape_for(bytes, shard_bits.max(least));
+        // A shard is written by a store that will have it. So all of them share the work of a large merge.
+        let is_large = shape.shard_bits >= runs::schedule::LARGE_SHARD_BITS;
+        fits.then(|| format::shape_for(bytes, shape.shard_bits.max(if is_large { Owners::fine_bits(view) } else { 0 })))
     }
 
     /// Every mint and burn is a leg of the zero address.

@@ -1,13 +1,15 @@
 //! Keeps the runs of an [`Index`] whole and few. The locator and the index by account are both kept so.
 //!
 //! A worker's `intake` turns the entries of what it sealed into runs, the `feed` adds what is in nobody's memory, and
-//! `merges` keep their number down. The `schedule` works out from a view what is owed, and by whom.
+//! `merges` keep their number down. The `schedule` works out from a view what is owed, and `shards` who writes which part of
+//! a merge.
 
 mod error;
 mod feed;
 mod intake;
 mod merges;
-mod schedule;
+pub mod schedule;
+pub mod shards;
 mod spans;
 
 pub use error::Error;
@@ -215,7 +217,7 @@ impl<I: Index> Upkeep<I> {
         is_interim: bool,
     ) -> Result<(), Error> {
         let view = self.ledger.view();
-        let (owner_bits, outsize) = (owner_bits(&view), schedule::outsize_shards::<I>(&view, family, *shape));
+        let (owner_bits, outsize) = (owner_bits(&view), shards::outsize_shards::<I>(&view, family, *shape));
         drop(view);
         let work = |files: &mut NewFiles<'_>| {
             let add = |(shard, bytes): &(u32, Bytes)| match is_interim {

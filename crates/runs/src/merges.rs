@@ -1,12 +1,12 @@
 //! Begins merges, writes their shards, and gives up the runs that are lost.
 
-use crate::schedule::{self, MANY_UNINDEXED, Mergers};
+use crate::schedule::{self, MANY_UNINDEXED};
+use crate::shards::{Delays, OpenShards, Shard};
 use crate::{Error, Index, LONGEST_REST, Upkeep};
 use corvid::Span;
-use jobs::{Runner, Stalls};
-use ledger::runs::{MergeId, RunChange, RunId, RunTask, Runs};
+use jobs::Runner;
+use ledger::runs::{RunChange, RunId, RunTask, Runs};
 use ledger::{Command, Loss, State};
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -87,61 +87,16 @@ impl<I: Index> Upkeep<I> {
         let merger = Merger { upkeep: self, index };
         let runner = Runner::new(&merger);
         let planner = async {
-            let mut stalls = Stalls::default();
+            let mut delays = Delays::default();
             loop {
-                runner.offer(self.own_shards(&self.ledger.view(), &mut stalls));
-                self.rest(Duration::ZERO).await;
+                let (view, now) = (self.ledger.view(), Instant::now());
+                runner.offer(OpenShards::<I>::new(&view, &self.config, &mut delays, now).queue_of(self.here()));
+                drop(view);
+                self.rest(now.elapsed()).await;
             }
         };
         runner.run(planner).await
     }
-
-    /// Small merges go first, from the newest, since they keep the tip's runs few. Large ones end in turn, and so free their inputs.
-    ///
-    /// While a merge gets no further, other workers take turns at each shard, since its writer may be up and yet unable.
-    fn own_shards(&self, view: &State, stalls: &mut Stalls<MergeId, usize>) -> Vec<Shard<I::Family>> {
-        let (mergers, mut own) = (LazyCell::new(|| Mergers::new(view)), Vec::new());
-        let (families, now) = (I::families(view), Instant::now());
-        let merges = families.iter().flat_map(|&(family, _)| &I::runs(view, family).merges);
-        stalls.observe(merges.map(|(&id, merge)| (id, merge.shards.len())), now);
-        for (family, _) in families {
-            let runs = I::runs(view, family);
-            let is_urgent = runs.by_id.len() >= self.config.merges.urgent_runs;
-            for (&merge, begun) in &runs.merges {
-                let open = (0..begun.shape.shards()).filter(|nth| !begun.shards.contains_key(nth));
-                let outsize = schedule::outsize_shards::<I>(view, family, begun.shape);
-                let is_large = begun.shape.shard_bits >= schedule::LARGE_SHARD_BITS;
-                let place = if is_large { merge.0 } else { !merge.0 };
-                let stalled = stalls.of(&merge, now).div_duration_f64(self.config.short_patience()) as usize;
-                for nth in open {
-                    let is_outsize = outsize.contains(&nth);
-                    let [first, second] =
-                        mergers.of(merge, begun.shape, nth, is_outsize).map(|it| it == Some(self.here()));
-                    let stands_in = stalled > 0 && mergers.any(merge, nth, stalled) == Some(self.here());
-                    // The longest go first, and two nodes meet in the middle of the shards that either may write.
-                    let rank = (!first, !is_outsize && is_large);
-                    let turn = if first { (place, nth) } else { (!place, !nth) };
-                    own.extend((first || (second && is_urgent) || stands_in).then_some((
-                        rank,
-                        turn,
-                        Shard { family, merge, nth, is_urgent },
-                    )));
-                }
-            }
-        }
-        own.retain(|(.., it)| view.leases.is_free(&I::task(it.family, RunTask::Shard(it.merge, it.nth))));
-        own.sort_by_key(|&(rank, turn, _)| (rank, turn));
-        own.into_iter().map(|(.., shard)| shard).collect()
-    }
-}
-
-/// The job of writing one shard of a merge.
-#[derive(Clone, Copy, PartialEq)]
-struct Shard<Family> {
-    family: Family,
-    merge: MergeId,
-    nth: u32,
-    is_urgent: bool,
 }
 
 struct Merger<'a, I: Index> {
@@ -181,11 +136,8 @@ impl<I: Index> jobs::Worker for Merger<'_, I> {
     type Job = Shard<I::Family>;
     type Error = Error;
 
-    /// A small merge does not wait behind a large one's shard.
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
-        // Each spends about a third of its time on its inputs and its copies.
-        let most = if job.is_urgent { (3 * self.upkeep.config.threads).div_ceil(2) } else { 1 };
-        running.len() < most || (running.len() == most && running.iter().all(|other| other.merge < job.merge))
+        job.has_room(running, self.upkeep.config.threads)
     }
 
     async fn perform(&self, job: Self::Job) -> Result<(), Error> {

@@ -1,12 +1,11 @@
-//! Works out from a view what an index still owes, and which node should do each piece.
+//! Works out from a view what an index still owes: the segments that lack a run, and the runs to merge.
 
 use crate::{Index, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
-use ledger::runs::{MergeId, Run, RunId, Shape, Summed};
-use ledger::{COPIES_BESIDE_FOLDER, NodeName, Segment, State, Task};
-use std::collections::BTreeSet;
+use ledger::runs::{Run, RunId, Shape, Summed};
+use ledger::{NodeName, Segment, State, Task};
 use std::sync::Arc;
-use store::{Owners, owner_bits, shard_key};
+use store::owner_bits;
 
 /// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
 /// each size, and an entry is written once for each such step. Large ones wait for [`MergePolicy::growth`].
@@ -29,9 +28,6 @@ pub const LARGE_SHARD_BITS: u8 = 6;
 
 /// So many times the runs that a merge needs must follow an interim one. They may be larger than it.
 const INTERIM_MARGIN: usize = 3;
-
-/// A shard with so many times the bytes of its run's median one is outsize.
-const OUTSIZE: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MergePolicy {
@@ -140,60 +136,6 @@ pub fn is_interim<I: Index>(view: &State, family: I::Family, segments: usize, po
     owner_bits(view) > 0 && view.log.pending.len() + unindexed.take(needed).count() >= needed
 }
 
-/// Says which worker writes a shard of a merge.
-pub struct Mergers<'a> {
-    workers: Vec<&'a NodeName>,
-    owners: Owners<'a>,
-    owner_bits: u8,
-}
-
-impl<'a> Mergers<'a> {
-    pub fn new(view: &'a State) -> Self {
-        Self { workers: view.workers().collect(), owners: Owners::among(&view.nodes), owner_bits: owner_bits(view) }
-    }
-
-    /// The stores that will have it take turns, since one copy then need not be sent. Failing those, all workers do.
-    ///
-    /// In a large merge, the second takes the shard if it runs out of its own first.
-    pub fn of(&self, id: MergeId, shape: Shape, shard: u32, is_outsize: bool) -> [Option<&'a NodeName>; 2] {
-        let owners = self.owners.of(shard_key(self.owner_bits, shape, shard)).iter().take(COPIES_BESIDE_FOLDER);
-        let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
-        if owners.is_empty() || is_outsize {
-            return [self.any(id, shard, 0), None];
-        }
-        let [first, second] = [0, 1].map(|turn| owners[(id.0 as usize + shard as usize + turn) % owners.len()]);
-        [Some(first), Some(second).filter(|_| shape.shard_bits >= LARGE_SHARD_BITS)]
-    }
-
-    /// All workers, one for each `turn`, in an order of that shard's own.
-    pub fn any(&self, id: MergeId, shard: u32, turn: usize) -> Option<&'a NodeName> {
-        let nth = (jobs::scatter((id.0, shard)) as usize).wrapping_add(turn).checked_rem(self.workers.len());
-        nth.map(|nth| self.workers[nth])
-    }
-}
-
-/// The shards of a new run that will be far larger than its others: the [busiest](Index::busiest_shard), and those that are so in
-/// the most finely cut run there is. Those of all runs would fill and hold up the same owners, so any worker writes and keeps one.
-pub fn outsize_shards<I: Index>(view: &State, family: I::Family, shape: Shape) -> BTreeSet<u32> {
-    if shape.shard_bits < LARGE_SHARD_BITS {
-        return BTreeSet::new();
-    }
-    let finest = I::runs(view, family).by_id.values().max_by_key(|run| run.shape.shard_bits);
-    let known = finest.filter(|run| run.shape.shard_bits >= LARGE_SHARD_BITS).map(|run| {
-        let bytes = run.shards.iter().map(|&id| view.files.get(id).map_or(0, |file| file.bytes));
-        over_outsize(&Vec::from_iter(bytes), shape.shards())
-    });
-    known.into_iter().flatten().chain(I::busiest_shard(shape)).collect()
-}
-
-/// Those of so many `shards` that have keys of an outsize one among these `sizes`. Both cut the keys evenly.
-fn over_outsize(sizes: &[u64], shards: u32) -> Vec<u32> {
-    let usual = *sizes.to_vec().select_nth_unstable(sizes.len() / 2).1;
-    let (shards, known) = (u64::from(shards), sizes.len() as u64);
-    let outsize = (0u64..).zip(sizes).filter(|&(_, &bytes)| bytes > OUTSIZE * usual);
-    outsize.flat_map(|(nth, _)| (nth * shards / known) as u32..((nth + 1) * shards).div_ceil(known) as u32).collect()
-}
-
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.
 pub fn least_inputs<I: Index>(view: &State, family: I::Family, policy: &MergePolicy) -> usize {
     let runs = I::runs(view, family);
@@ -201,12 +143,13 @@ pub fn least_inputs<I: Index>(view: &State, family: I::Family, policy: &MergePol
         return MANY_RUNS;
     }
     let entries = Vec::from_iter(runs.by_id.values().map(|run| run.checksum.entries()));
+    inputs_for(entries, still_grows::<I>(view, family), policy)
+}
+
+/// About how many times as many entries a family will have once no more runs are coming.
+fn still_grows<I: Index>(view: &State, family: I::Family) -> f64 {
     let (stored, lacking) = (view.log.segments.len(), unindexed::<I>(view, family, Span::new(0, view.log.frontier)));
-    inputs_for(
-        entries,
-        (stored + view.log.pending.len()) as f64 / stored.saturating_sub(lacking.count()).max(1) as f64,
-        policy,
-    )
+    (stored + view.log.pending.len()) as f64 / stored.saturating_sub(lacking.count()).max(1) as f64
 }
 
 /// The same, given the sizes of the runs so far, and how many times as much there will be in the end.
@@ -217,7 +160,8 @@ fn inputs_for(mut entries: Vec<u64>, still_grows: f64, policy: &MergePolicy) -> 
     (first_runs as usize / policy.growth.saturating_sub(2).max(1) as usize).clamp(MANY_RUNS, MOST_INPUTS)
 }
 
-/// The smallest runs that are worth merging. While more are coming, `least` is above zero.
+/// The smallest runs that are worth merging, or the oldest of those if they need several merges. While more are coming, `least`
+/// is above zero.
 pub fn next_merge<I: Index>(
     view: &State,
     family: I::Family,
@@ -228,34 +172,75 @@ pub fn next_merge<I: Index>(
     let merging = all.merging();
     let free = all.by_id.iter().filter(|(id, _)| !merging.contains(id));
     let mut runs: Vec<&Run<I::Checksum>> = free.map(|(_, run)| &**run).collect();
-    let may_grow =
-        |run: &Run<_>| I::merged_shape(view, &[run; GROWTH as usize], run.shape.shard_bits, policy).is_some();
-    runs.retain(|run| run.shape.shard_bits < LARGE_SHARD_BITS || may_grow(run));
-    runs.sort_by_key(|run| run.checksum.entries());
-    let entries = Vec::from_iter(runs.iter().map(|run| run.checksum.entries()));
-    let shape_of = |count: usize| {
-        let inputs = &runs[..count];
+    let shape_of = |inputs: &[&Run<I::Checksum>]| {
         I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
     };
+    runs.retain(|&run| run.shape.shard_bits < LARGE_SHARD_BITS || shape_of(&[run; GROWTH as usize]).is_some());
+    runs.sort_by_key(|run| run.checksum.entries());
+    let entries = Vec::from_iter(runs.iter().map(|run| run.checksum.entries()));
     let counts = worth_merging(&entries, policy);
-    let count = share(&counts, least, policy, |count| shape_of(count).is_some())?;
-    let (inputs, shape) = (&runs[..count], shape_of(count)?);
+    let worth = &runs[..*counts.last()?];
+
+    // One node writes a merge's busiest shard, in a time that grows with the merge. So the last ones of a backfill are smaller:
+    // half a merge waits no longer once it has as much as is still to come. After the last range, that would leave stragglers.
+    let is_last_call = || {
+        let listed = entries_of(all.by_id.values().map(|run| &**run));
+        let to_come = (listed as f64 * (still_grows::<I>(view, family) - 1.)) as u64;
+        let is_half_full = || shape_of(worth).is_some() && shape_of(&worth.repeat(2)).is_none();
+        entries_of(worth.iter().copied()) >= to_come && is_half_full()
+    };
+    let least = if least > 0 && has_fresh_ranges(view) && is_last_call() { 0 } else { least };
+    let count = share(&entries, &counts, least, policy, |count| shape_of(&runs[..count]).is_some())?;
+    let inputs = oldest(worth, count, policy, |inputs| shape_of(inputs).is_some());
     let is_readable = inputs.iter().flat_map(|run| &run.shards).all(|&file| view.file_loss(file).is_none());
-    is_readable.then(|| (inputs.iter().map(|run| run.shards[0]).collect(), shape))
+    is_readable.then_some((inputs.iter().map(|run| run.shards[0]).collect(), shape_of(&inputs)?))
+}
+
+fn entries_of<'a, C: Summed + 'a>(runs: impl IntoIterator<Item = &'a Run<C>>) -> u64 {
+    runs.into_iter().map(|run| run.checksum.entries() + EMPTY_WEIGHT).sum()
 }
 
 /// Which of `counts` to merge now: the last, or if that does not fit one run, a share that leaves enough for another merge.
 ///
 /// While more are coming, it waits for `least`, or for as many as a run can hold.
-fn share(counts: &[usize], least: usize, policy: &MergePolicy, fits: impl Fn(usize) -> bool) -> Option<usize> {
+fn share(
+    entries: &[u64],
+    counts: &[usize],
+    least: usize,
+    policy: &MergePolicy,
+    fits: impl Fn(usize) -> bool,
+) -> Option<usize> {
     let all = *counts.last()?;
     let fitting = if fits(all) { counts } else { &counts[..counts.partition_point(|&count| fits(count))] };
     let most = *fitting.last()?;
     if least > 0 && all - most >= policy.growth as usize {
         return Some(most);
     }
-    let even = all.div_ceil(all.div_ceil(most));
-    fitting.iter().copied().find(|&count| count >= even).filter(|_| all >= least)
+    let total = |count: usize| entries[..count].iter().map(|it| it + EMPTY_WEIGHT).sum::<u64>();
+    let even = total(all).div_ceil(total(all).div_ceil(total(most)));
+    Some(fitting[fitting.partition_point(|&count| total(count) < even)]).filter(|_| all >= least)
+}
+
+/// The runs with the first blocks that have about as many entries as the `count` smallest, and are as well worth merging.
+///
+/// So history is merged in its order, and what is built from merged runs need not wait for its end.
+fn oldest<'a, C: Summed>(
+    by_size: &[&'a Run<C>],
+    count: usize,
+    policy: &MergePolicy,
+    fits: impl Fn(&[&Run<C>]) -> bool,
+) -> Vec<&'a Run<C>> {
+    let smallest = &by_size[..count];
+    let wanted = entries_of(smallest.iter().copied());
+    let small_enough = by_size.partition_point(|&run| policy.growth * entries_of([run]) <= wanted);
+    let mut runs = by_size[..count.max(small_enough)].to_vec();
+    // The tip's are never the oldest, and would pile up in a long backfill.
+    let is_tiny = |run: &Run<C>| entries_of([run]) <= wanted / MOST_INPUTS as u64;
+    let are_many = runs.iter().filter(|run| is_tiny(run)).count() >= MANY_RUNS / 2;
+    runs.sort_by_key(|run| (!(are_many && is_tiny(run)), run.cover[0].start));
+    let is_needed = |&last: &usize| entries_of(runs[..last].iter().copied()) < wanted && fits(&runs[..=last]);
+    runs.truncate(Vec::from_iter(0..runs.len()).partition_point(is_needed));
+    if runs.len() < GROWTH as usize { smallest.to_vec() } else { runs }
 }
 
 /// Each number of the first runs that is worth merging, in order. `entries` has their sizes, from the smallest.
@@ -321,29 +306,49 @@ mod tests {
         }
     }
 
+    /// If a run holds the `most` first.
+    fn share_of(entries: &[u64], least: usize, most: usize) -> Option<usize> {
+        share(entries, &worth_merging(entries, &POLICY), least, &POLICY, |count| count <= most)
+    }
+
+    #[test]
+    fn the_oldest_runs_are_merged_first_and_the_tips_go_along_once_they_are_many() {
+        let first_blocks = |tips: u64| {
+            let run = |(start, count)| Run {
+                cover: vec![Span::single(start)],
+                shape: Shape { pages: 0, shard_bits: 0, row_bits: 0 },
+                shards: Vec::new(),
+                checksum: ledger::accounts::Fingerprint { count, sum: 0 },
+            };
+            let history = (0..20).rev().map(|start| (start, (32 << 20) - start));
+            let runs = Vec::from_iter((0..tips).map(|nth| (100 + nth, 0)).chain(history).map(run));
+            let fits = |inputs: &[&Run<_>]| entries_of(inputs.iter().copied()) < 11 * (31 << 20);
+            let inputs = oldest(&Vec::from_iter(&runs), tips as usize + 10, &POLICY, fits);
+            Vec::from_iter(inputs.iter().map(|run| run.cover[0].start))
+        };
+        assert_eq!(first_blocks(40), Vec::from_iter(0..10));
+        assert_eq!(first_blocks(200), Vec::from_iter((100..300).chain(0..10)));
+    }
+
+    #[test]
+    fn the_shares_are_even_in_entries_and_not_in_runs() {
+        assert_eq!(share_of(&[vec![4 << 20; 80], vec![32 << 20; 30]].concat(), 0, 105), Some(90));
+    }
+
     #[test]
     fn runs_that_do_not_fit_one_merge_are_shared_evenly_among_several() {
         for (runs, most, expected) in [(40, 45, &[40][..]), (47, 45, &[24, 23]), (100, 45, &[34, 33, 33]), (20, 7, &[])]
         {
             let mut left = runs;
-            let merges = std::iter::from_fn(|| {
-                share(&worth_merging(&vec![32 << 20; left], &POLICY), 0, &POLICY, |count| count <= most)
-                    .inspect(|it| left -= it)
-            });
+            let merges = std::iter::from_fn(|| share_of(&vec![32 << 20; left], 0, most).inspect(|it| left -= it));
             assert_eq!(Vec::from_iter(merges), expected);
         }
     }
 
     #[test]
     fn a_full_merge_does_not_wait_for_the_end_of_a_backfill() {
-        let now = |runs| share(&worth_merging(&vec![32 << 20; runs], &POLICY), MANY_RUNS, &POLICY, |count| count <= 35);
+        let now = |runs| share_of(&vec![32 << 20; runs], MANY_RUNS, 35);
         assert_eq!([35, 42, 43, 300].map(now), [None, None, Some(35), Some(35)]);
-    }
-
-    #[test]
-    fn an_outsize_shard_is_found_again_in_a_run_that_is_cut_otherwise() {
-        let sizes = [10, 11, 9, 80, 10, 25, 40, 10];
-        assert_eq!([4, 8, 16].map(|shards| over_outsize(&sizes, shards)), [&[1, 3][..], &[3, 6], &[6, 7, 12, 13]]);
     }
 
     #[test]

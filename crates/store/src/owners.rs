@@ -50,6 +50,11 @@ impl<'a> Owners<'a> {
         Self(turned.unique_by(|set| &set[0].info.name).collect())
     }
 
+    /// The fewest bits of a run whose shards are spread evenly over all stores.
+    pub fn fine_bits(view: &State) -> u8 {
+        owner_bits(view) + FINE_BITS
+    }
+
     /// In the order in which they take its files.
     pub fn of(&self, key: u64) -> &[&'a Node] {
         self.0.get(((u128::from(key) * self.0.len() as u128) >> u64::BITS) as usize).map_or(&[], |set| set)
