@@ -22,5 +22,6 @@ pub use ledger::accounts::{Family, Fingerprint};
 pub use leg::{Leg, Role, Total, each_leg};
 pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, patience, quota};
 pub use runs::Config as UpkeepConfig;
+pub use runs::schedule::LARGE_SHARD_BITS;
 pub use token_range::TokenRange;
 pub use upkeep::{Upkeep, backlog, is_merged, roomy_upkeep_config, unindexed_events, upkeep_config};

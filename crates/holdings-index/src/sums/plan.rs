@@ -2,22 +2,27 @@
 
 use super::Config;
 use super::legs::events_in;
-use accounts::Family;
+use accounts::{Family, LARGE_SHARD_BITS};
 use corvid::{Height, Span};
 use itertools::Itertools;
 use ledger::sums::{Number, Piece, Region};
 use ledger::{FileId, State};
+use locator::Spans;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 /// A job seeks each wallet in each run. So it waits for the merges that are due while its blocks are in more runs than this,
 /// unless it has few seeks all the same.
 pub const FEW_RUNS: usize = 32;
 const FEW_SEEKS: u64 = 1 << 18;
 
-/// During a backfill, sums are built whenever so few runs have so many more events, and so many for each row of the members.
-const WAVE_RUNS: usize = 4;
-const WAVE_EVENTS: u64 = 1 << 28;
+/// While runs or their merges are still to come, sums are built in *waves* over the blocks that are done. A wave has so many events
+/// at least, and so many for each row of the members.
+pub const WAVE_EVENTS: u64 = 1 << 28;
 const WAVE_EVENTS_PER_ROW: u64 = 256;
+
+/// Each wave leaves every member a piece, which questions read. So it has half of what is left, but within these parts of history.
+const WAVE_PARTS: RangeInclusive<u64> = 4..=8;
 
 /// A merge of small files makes one at least this many times as large as each.
 const GROWTH: u64 = 3;
@@ -98,38 +103,45 @@ impl<'a> Plan<'a> {
         }
         for ((start, end), members) in lacking {
             let rows = members.iter().map(|it| u64::from(self.view.sums.members[it].rows)).sum();
-            let ready = self.ready(Span::new(start, end), rows);
-            if !ready.is_empty() {
+            if let Some(ready) = self.ready(Span::new(start, end), rows) {
                 self.open(members.into_iter().map(|member| (member, ready)).collect());
             }
         }
     }
 
-    /// The first blocks of `span` that are to be built now. To build them bit by bit would cost a read of each wallet every time.
-    fn ready(&self, span: Span, rows: u64) -> Span {
-        let (view, short) = (self.view, self.config.scanned_events);
-        let indexed_end = view.accounts.of(self.family).uncovered(span).next().map_or(span.end, |hole| hole.start);
-        let (indexed, none) = (Span::new(span.start, indexed_end), Span::new(span.start, span.start));
+    /// The blocks of `span` that are to be built now. To build them bit by bit would cost a read of each wallet every time.
+    fn ready(&self, span: Span, rows: u64) -> Option<Span> {
+        let (view, short, runs) = (self.view, self.config.scanned_events, self.view.accounts.of(self.family));
+        let indexed = Span::new(span.start, runs.uncovered(span).next().map_or(span.end, |hole| hole.start));
         let is_short = |span: Span| span.is_empty() || events_in(view, span, short) < short;
-        let wave = WAVE_EVENTS.max(WAVE_EVENTS_PER_ROW * rows);
-        if view.is_backfilling() && span.end == settled_end(view) {
-            let merged = self.in_first_runs(indexed, WAVE_RUNS);
-            if events_in(view, merged, wave) >= wave { merged } else { none }
-        } else if is_short(span) {
-            span
-        } else if is_short(Span::new(indexed_end, span.end)) {
-            let runs = FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize);
-            if self.in_first_runs(indexed, runs) == indexed || accounts::backlog(view) == 0 { indexed } else { none }
+        let is_growing = view.is_backfilling() && span.end == settled_end(view);
+        let has_few_runs = || {
+            let mut read = runs.by_id.values().filter(|run| !run.cover_in(indexed).is_empty());
+            read.nth(FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize)).is_none() || accounts::backlog(view) == 0
+        };
+        if !is_growing && is_short(span) {
+            Some(span)
+        } else if !is_growing && is_short(Span::new(indexed.end, span.end)) && has_few_runs() {
+            Some(indexed).filter(|it| !it.is_empty())
         } else {
-            none
+            self.wave(span, rows)
         }
     }
 
-    /// The first blocks of `span` that are in no more than `count` runs.
-    fn in_first_runs(&self, span: Span, count: usize) -> Span {
-        let runs = self.view.accounts.of(self.family).by_id.values();
-        let starts = runs.filter_map(|run| run.cover_in(span).first()).map(|first| first.start);
-        Span::new(span.start, starts.sorted_unstable().nth(count).map_or(span.end, |end| end.max(span.start)))
+    /// The longest stretch of `span` that large runs cover, if it has enough. A job may read earlier blocks too, so it has no hole
+    /// before it.
+    fn wave(&self, span: Span, rows: u64) -> Option<Span> {
+        let (view, log, runs) = (self.view, &self.view.log, self.view.accounts.of(self.family));
+        let indexed = Span::new(0, runs.uncovered(Span::new(0, span.end)).next().map_or(span.end, |hole| hole.start));
+        let stored = log.segments.len().max(1) as u64;
+        let history = log.stored_events / stored * (stored + log.pending.len() as u64);
+        let large = runs.by_id.values().filter(|run| run.shape.shard_bits >= LARGE_SHARD_BITS);
+        let covered = Spans::union(large.flat_map(|run| run.cover_in(span)).copied().collect());
+        let stretches = covered.within(span).filter(|&it| indexed.covers(it));
+        let (events, longest) = stretches.map(|it| (events_in(view, it, u64::MAX), it)).max()?;
+        let left = history.saturating_sub(events_in(view, Span::new(0, span.start), u64::MAX));
+        let share = (left / 2).clamp(history / WAVE_PARTS.end(), history / WAVE_PARTS.start());
+        (events >= share.max(WAVE_EVENTS).max(WAVE_EVENTS_PER_ROW * rows)).then_some(longest)
     }
 
     fn open(&mut self, pieces: Vec<Piece>) {
@@ -203,3 +215,6 @@ impl<'a> Plan<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod model;

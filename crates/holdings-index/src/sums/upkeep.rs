@@ -1,11 +1,11 @@
 //! A worker's part in the stored sums. The first worker plans, and all take the jobs that it opens.
 
 use super::job::JobError;
-use super::plan::Plan;
-use super::{Sums, legs};
+use super::plan::{Plan, WAVE_EVENTS};
+use super::{Config, Sums, legs};
 use corvid::Span;
 use jobs::{Runner, falls_to};
-use ledger::sums::{JobId, Region, SumsChange};
+use ledger::sums::{JobId, Piece, Region, SumsChange};
 use ledger::{Command, LostSince, State, Task, View};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A node runs so many more jobs than it has threads, since they also wait for stores and for the ledger.
 const SPARE_JOBS: usize = 2;
+
+/// A job over so many events is *long*: it is likely to need the memory of a large one.
+const LONG_EVENTS: u64 = WAVE_EVENTS / 2;
 
 impl Sums {
     pub(super) async fn keep_up(self: Arc<Self>) {
@@ -98,14 +101,17 @@ impl Sums {
                 let (before, after) = workers.split_at((job as usize).checked_rem(workers.len()).unwrap_or(0));
                 falls_to(self.remote.here(), &[after, before].concat(), now - since, PATIENCE)
             };
-            let own = free_since
-                .iter()
-                .rev()
-                .filter(is_own)
-                .map(|(&job, _)| (job, self.room_for(&view, &view.sums.jobs[&job])));
-            runner.offer_share(own.collect(), |(job, _)| view.sums.jobs.contains_key(job));
+            let own = free_since.iter().rev().filter(is_own).map(|(&id, _)| self.job(&view, id));
+            runner.offer_share(own.collect(), |job| view.sums.jobs.contains_key(&job.id));
             self.rest(view, if free_since.is_empty() { 2 * LEAST_REST } else { LEAST_REST }).await;
         }
+    }
+
+    fn job(&self, view: &State, id: JobId) -> Job {
+        let region = &view.sums.jobs[&id];
+        let is_long = |&(_, span): &Piece| legs::events_in(view, span, LONG_EVENTS) >= LONG_EVENTS;
+        let is_long = view.sums.pieces(region).first().is_some_and(is_long);
+        Job { id, bytes: self.room_for(view, region), is_long, is_beside_backfill: view.is_backfilling() }
     }
 
     /// How many jobs are owed. Following the tip never ends, and does not count.
@@ -136,19 +142,39 @@ impl Sums {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct Job {
+    id: JobId,
+    /// Of the legs that one of its files may hold.
+    bytes: usize,
+    is_long: bool,
+    is_beside_backfill: bool,
+}
+
+impl Job {
+    /// A long job that waited here for memory would be kept from idle workers. A backfill's merges need some of it too.
+    fn has_room(&self, running: &[Self], config: &Config) -> bool {
+        let most_long = match self.is_beside_backfill {
+            true => 1,
+            false => (config.memory.bytes() / config.large_job_bytes(config.legs_bytes(0), 0)).max(1),
+        };
+        let is_crowded = self.is_long && running.iter().filter(|it| it.is_long).count() >= most_long;
+        let bytes: usize = running.iter().chain([self]).map(|it| it.bytes).sum();
+        running.is_empty() || (!is_crowded && bytes <= config.file_bytes * (config.threads + SPARE_JOBS))
+    }
+}
+
 struct Worker(Arc<Sums>);
 
 impl jobs::Worker for Worker {
-    /// With the bytes of legs that it may hold.
-    type Job = (JobId, usize);
+    type Job = Job;
     type Error = JobError;
 
-    fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
-        let held: usize = running.iter().map(|it| it.1).sum();
-        running.is_empty() || held + job.1 <= self.0.config.file_bytes * (self.0.config.threads + SPARE_JOBS)
+    fn has_room(&self, job: &Job, running: &[Job]) -> bool {
+        job.has_room(running, &self.0.config)
     }
 
-    async fn perform(&self, (job, _): Self::Job) -> Result<(), JobError> {
+    async fn perform(&self, Job { id: job, .. }: Job) -> Result<(), JobError> {
         jobs::leased(&self.0.remote.ledger, Task::Sums(job), async |grant| {
             in_background(self.0.write(job, grant)).await
         })
@@ -165,6 +191,25 @@ impl jobs::Worker for Worker {
     }
 
     fn is_same(a: &Self::Job, b: &Self::Job) -> bool {
-        a.0 == b.0
+        a.id == b.id
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_takes_no_more_long_jobs_than_its_memory_holds_and_still_takes_the_tips() {
+        let config = Config::of_workers(3);
+        let taken = |is_beside_backfill| {
+            let mut running = Vec::new();
+            for is_long in [true, true, true, false] {
+                let job = Job { id: 0, bytes: config.file_bytes, is_long, is_beside_backfill };
+                running.extend(job.has_room(&running, &config).then_some(job));
+            }
+            Vec::from_iter(running.iter().map(|job| job.is_long))
+        };
+        assert_eq!([false, true].map(taken), [&[true, true, false][..], &[true, false]]);
     }
 }
