@@ -173,6 +173,8 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A subtotal beside an average was summed](bugs/subtotal-beside-an-average.md) | Fixed, but for a round one with a bare label | | `a_subtotal_is_found_beside_an_average` |
 | [A workbook of prices could state another currency, scale or date](bugs/workbook-of-prices-says-more.md) | Fixed, but for some names of sheets and files | | `the_currency_in_a_prices_format_is_that_of_the_others_and_of_its_table` |
 | [Rounded books got a break for leaving out wallets of dust](bugs/omitted-dust-wallets-get-a-break.md) | Fixed | | `rounded_books_need_no_rows_for_the_wallets_that_round_to_zero` |
+| [The subtotal of a group of one row was summed with it](bugs/subtotal-of-one-row.md) | Fixed | | `the_subtotal_of_a_group_of_one_row_is_found` |
+| [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [A mirror on a narrow link is made a relay](bugs/narrow-relay-stalls-others.md) | Open | | None |
 | [Mirrors stay with a member that is behind](bugs/mirrors-stay-with-a-lagging-member.md) | Open | | None |
 | [`status` does not say which node stays behind](bugs/status-names-no-lagging-node.md) | Open | | None |

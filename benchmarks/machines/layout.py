@@ -82,7 +82,8 @@ class Machine:
     def signal(self, name: str, number: int) -> None:
         """Sends it to a program that `spawn` started, if that still runs."""
         path = self.folder / f"{name}.pid"
-        if path.exists() and Path("/proc", pid := path.read_text()).exists():
+        # A loss of power can leave the file empty.
+        if path.exists() and (pid := path.read_text()) and Path("/proc", pid).exists():
             os.kill(int(pid), number)
 
 

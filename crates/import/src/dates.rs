@@ -146,11 +146,18 @@ fn fields(text: &str) -> Option<([&str; 3], &str)> {
     Some((fields, rest))
 }
 
+pub fn month_named(word: &str) -> Option<i8> {
+    Some(MONTHS.split(' ').zip(1..).find(|it| word.len() >= 3 && it.0.starts_with(&word.to_lowercase()))?.1)
+}
+
 fn date(year: &str, month: &str, day: &str) -> Option<Date> {
     let century = [(4, 0), (2, if year < "70" { 2000 } else { 1900 })].into_iter().find(|it| it.0 == year.len())?.1;
-    let named = || MONTHS.split(' ').zip(1..).find(|it| month.len() >= 3 && it.0.starts_with(&month.to_lowercase()));
-    Date::new(century + year.parse::<i16>().ok()?, month.parse().ok().or_else(|| Some(named()?.1))?, day.parse().ok()?)
-        .ok()
+    Date::new(
+        century + year.parse::<i16>().ok()?,
+        month.parse().ok().or_else(|| month_named(month))?,
+        day.parse().ok()?,
+    )
+    .ok()
 }
 
 /// The time that `text` starts with, and what follows it.

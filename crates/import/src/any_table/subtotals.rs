@@ -79,6 +79,8 @@ impl Sums {
 
 struct Subtotal<'a> {
     row: usize,
+    /// The first of the rows that it adds up.
+    from: usize,
     column: &'a str,
     terms: usize,
     /// Whether it counts by itself.
@@ -93,6 +95,22 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
     if !numbers.iter().all(Numbers::is_serial) {
         numbers.retain(|it| !it.is_serial());
     }
+    let mut found = scan(columns, &numbers, labelled, &vec![false; labelled.len()]);
+    if !found.is_empty() {
+        // The table has groups, so a row that is in none of these may be the subtotal of a group of one.
+        let mut is_ungrouped = vec![true; labelled.len()];
+        let mut end = labelled.len();
+        for &Subtotal { from, row, .. } in found.iter().rev() {
+            is_ungrouped[from.min(end)..end.min(row + 1)].fill(false);
+            end = end.min(from);
+        }
+        found = scan(columns, &numbers, labelled, &is_ungrouped);
+    }
+    found.into_iter().map(|it| (it.row, it.column.into())).collect()
+}
+
+/// A row that `may_repeat` counts if it has the figures of its section's only row.
+fn scan<'a>(columns: &[Written], numbers: &[Numbers<'a>], labelled: &[bool], may_repeat: &[bool]) -> Vec<Subtotal<'a>> {
     let are_serial = numbers.iter().all(Numbers::is_serial);
     let has_figure = |row: &usize| numbers.iter().any(|it| it.values[*row] != 0.0);
     let ends = (0..labelled.len()).find(has_figure).zip((0..labelled.len()).rfind(has_figure));
@@ -105,7 +123,7 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
             section_start = row + 1;
             continue;
         }
-        let adding_up = |sums: &Sums, is_whole: bool| {
+        let adding_up = |sums: &Sums, from: usize, is_whole: bool| {
             let shown = numbers.iter().zip(&sums.0).filter(|(it, sum)| it.shows(row, **sum));
             let (column, sum) = shown.max_by_key(|(it, sum)| (sum.terms, it.is_telling(row)))?;
             let texts = || columns.iter().filter(|it| !it.has_figures()).map(|it| (it.text(row - 1), it.text(row)));
@@ -125,27 +143,34 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
             let is_telling = labelled.len() <= SHORT_ROWS || is_beyond_chance;
             // A running sum of both signs comes back to the same values again and again.
             let is_likely = is_telling || (is_whole && sum.gross == sum.value.abs());
-            let subtotal = Subtotal { row, column: &column.column.name, terms: sum.terms, is_telling };
+            let subtotal = Subtotal { row, from, column: &column.column.name, terms: sum.terms, is_telling };
             let looks_like_one = sum.terms > 1 && (lacks_text || is_called_total || fits_in_all);
-            (names_group || is_beyond_chance || (is_likely && looks_like_one)).then_some(subtotal)
+            // `Total Return` may well have the figure of the row above it.
+            let ends_in_total = texts().any(|(above, own)| own != above && speaks_of_a_total(last_word(own)));
+            let repeats_one = sum.terms == 1 && fits_in_all && (ends_in_total || (is_whole && may_repeat[row]));
+            (names_group || repeats_one || is_beyond_chance || (is_likely && looks_like_one)).then_some(subtotal)
         };
         let is_left_to_ends = |start: usize| row == last && start <= first;
         near.clear();
         let above = (first..row).rev().take(NEAR_ROWS).take_while(|&start| !labelled[start] && !is_left_to_ends(start));
-        let of_near = { above }.find_map(|start| (near.add(&numbers, start), adding_up(&near, false)).1);
-        let of_section = || (!is_left_to_ends(section_start)).then(|| adding_up(&section, true))?;
-        let of_all = || (row != last || !found.is_empty()).then(|| adding_up(&all, true))?;
+        let of_near = { above }.find_map(|start| (near.add(numbers, start), adding_up(&near, start, false)).1);
+        let of_section = || (!is_left_to_ends(section_start)).then(|| adding_up(&section, section_start, true))?;
+        let of_all = || (row != last || !found.is_empty()).then(|| adding_up(&all, first, true))?;
         match of_near.or_else(of_section).or_else(of_all) {
             Some(subtotal) => {
                 found.push(subtotal);
                 section.clear();
                 section_start = row + 1;
             }
-            None => [&mut all, &mut section].into_iter().for_each(|sums| sums.add(&numbers, row)),
+            None => [&mut all, &mut section].into_iter().for_each(|sums| sums.add(numbers, row)),
         }
     }
     let have_most_rows = 2 * found.iter().map(|it| it.terms + 1).sum::<usize>() >= labelled.len();
-    found.into_iter().filter(|it| it.is_telling || have_most_rows).map(|it| (it.row, it.column.into())).collect()
+    found.into_iter().filter(|it| it.is_telling || have_most_rows).collect()
+}
+
+fn last_word(text: &str) -> &str {
+    text.rsplit(|it: char| !it.is_alphanumeric()).find(|word| !word.is_empty()).unwrap_or_default()
 }
 
 /// The rest of `text`, if it begins or ends with the whole words of `part`.

@@ -2,7 +2,8 @@
 
 use super::{MAX_SHEETS, Workbook};
 use crate::cell::quoted;
-use crate::header::{Column, Header, Holds, Nearest};
+use crate::dates::month_named;
+use crate::header::{Column, Header, Holds, Nearest, same_words};
 use crate::scales::statements;
 use crate::table::{Row, Rows};
 use crate::unread::says_something;
@@ -14,8 +15,8 @@ use std::collections::BTreeSet;
 /// So many rows of each other sheet are looked at. A later note speaks of that sheet's own rows.
 const COVER_ROWS: usize = 200;
 
-/// A sheet's name with fewer, such as `Sheet12`, is taken to have no date.
-const DATE_DIGITS: usize = 3;
+/// Before a number, these name a period.
+const PERIODS: [&str; 4] = ["q", "h", "fy", "cy"];
 
 impl Workbook<'_> {
     /// What states a scale in the name of the sheet that is `read`, or on another sheet.
@@ -57,8 +58,7 @@ impl Workbook<'_> {
             ))
         };
         let others = self.xlsx.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet && it.name != read);
-        let may_have_date = read.matches(char::is_numeric).count() >= DATE_DIGITS;
-        let mut found = if may_have_date { vec![read.into()] } else { Vec::from_iter(statements(read)) };
+        let mut found = if may_have_date(read) { vec![read.into()] } else { Vec::from_iter(statements(read)) };
         let mut row = Row::default();
         for (nth, name) in Vec::from_iter(others.map(|it| it.name.clone())).into_iter().enumerate() {
             if nth == MAX_SHEETS {
@@ -82,10 +82,21 @@ impl Workbook<'_> {
     }
 }
 
+/// Whether a sheet's `name` has a month, or any number but one that counts sheets, as in `Sheet12`.
+fn may_have_date(name: &str) -> bool {
+    let stem = name.trim_end_matches(char::is_numeric);
+    let is_count = name.len() - stem.len() <= 2
+        && !stem.is_empty()
+        && stem.chars().all(char::is_alphabetic)
+        && !PERIODS.iter().any(|it| same_words(it, stem));
+    let has_month = name.split(|it: char| !it.is_alphabetic()).any(|word| month_named(word).is_some());
+    has_month || (name.contains(char::is_numeric) && !is_count)
+}
+
 /// Whether `row` is the `header` or one of its rows, and no note. A row with no amount has only single words, such as a symbol.
 fn is_of_table<const N: usize>(row: &Row, header: &Header<N>, columns: &[Column; N]) -> bool {
     let mut amounts = columns.iter().zip(header.places).filter(|it| it.0.holds == Holds::Amounts).flat_map(|it| it.1);
-    let is_full = row.values().nth(1).is_some() && amounts.any(|place| !row.text(place).is_empty());
-    let is_note = !is_full && row.values().any(|it| it.contains(' '));
+    let is_full = row.values().nth(1).is_some() && amounts.any(|place| row.text(place).contains(char::is_numeric));
+    let is_note = !is_full && row.line != header.row.line && row.values().any(|it| it.contains(' '));
     row.line >= header.row.line && row.width() <= header.width && !is_note
 }

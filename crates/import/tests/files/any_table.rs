@@ -354,6 +354,23 @@ fn a_subtotal_is_found_beside_an_average() {
 }
 
 #[test]
+fn the_subtotal_of_a_group_of_one_row_is_found() {
+    assert_eq!(totals("fund,value\nAsh,7\nYew,410.10\nAsia Total,410.10\nElm,4"), [4]);
+    for word in ["Total", "Zwischensumme", "celkem"] {
+        let (europe, asia) =
+            (format!("Oak,12.15\nElm,34.52\nEurope {word},46.67"), format!("Yew,4.1\nAsia {word},4.1"));
+        for groups in [[&europe, &asia], [&asia, &europe]] {
+            let file = format!("fund,value\n{}\n{}", groups[0], groups[1]);
+            let refusal = import::any_table(file.as_bytes(), &Options::default(), Some(TotalRow::Drop)).unwrap_err();
+            assert!(refusal.cause.contains("maybe by chance"), "{file}");
+            assert_eq!(totals(&format!("{file}\nTotal,50.77")).len(), 3, "{file}");
+        }
+    }
+    assert_eq!(totals("fund,value\nOak,1.5\nElm,1.5\nEurope,3\nYew,4\nAsh,9"), [4]);
+    assert!(totals("share,year,price\nShell,2025,5\nTotal Energies,2025,9\nEni,2025,3").is_empty());
+}
+
+#[test]
 fn several_subtotals_are_dropped_only_if_a_labelled_total_shows_that_they_are_none_of_its_terms() {
     let groups = "fund,asset,value\nOak,A,900\nOak,B,350\nOak Total,,1250\nYew,A,70\nYew Total,,70";
     assert_eq!(totals(&format!("{groups}\nGrand Total,,1320")), [4, 6, 7]);

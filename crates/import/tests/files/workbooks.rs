@@ -528,7 +528,9 @@ fn a_note_beside_another_table_of_prices_must_be_named() {
     let with = |rest: &str| {
         prices(&workbook(&[sheet("token|price\nCASH|#2"), sheet(&format!("token|price\nCASH|#3{rest}"))]), &first)
     };
-    for rest in ["\nThree digits are left out", "\n|Per 100 tokens", "||Stale", "\nUnit|USD thousands"] {
+    for rest in
+        ["\nThree digits are left out", "\n|Per 100 tokens", "||Stale", "\nUnit|USD thousands", "\nAll are in|BTC"]
+    {
         assert_refused(with(rest), 1, "stands on another sheet");
     }
     assert_eq!(with("\nGOLD\nLEAD|N/A\nWrapped tin|#4"), Ok(1));
@@ -537,11 +539,11 @@ fn a_note_beside_another_table_of_prices_must_be_named() {
 #[test]
 fn a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds() {
     let read = |name: &str, options: &Options| prices(&edited(&[sheet("token|price\nCASH|#2")], "S1", name), options);
-    for name in ["Closing 30 Jun 2021", "2025-11-30", "px_20240101"] {
+    for name in ["Closing 30 Jun 2021", "2025-11-30", "px_20240101", "30 June", "June", "Nov25", "Q2", "FY24"] {
         assert_refused(read(name, &Options::default()), 1, "another date");
         assert_eq!(read(name, &naming(&format!("prices:{name}"))), Ok(1));
     }
-    for name in ["Prices 1 Dec 2025", "2025-12-01", "Sheet12", "Vendor"] {
+    for name in ["Prices 1 Dec 2025", "2025-12-01", "Sheet12", "Tabelle1", "Vendor", "Market"] {
         assert_eq!(read(name, &Options::default()), Ok(1), "{name}");
     }
 }
