@@ -4,7 +4,7 @@ use super::client::{Call, Client};
 use super::print::{Format, found};
 use anyhow::Result;
 use api::rows::Rows;
-use api::status::{Status, Watermark};
+use api::status::{NodeStatus, Status, Watermark};
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::Value;
 use std::collections::VecDeque;
@@ -18,6 +18,9 @@ const RATE_WINDOW: Duration = Duration::from_secs(8);
 
 /// How often progress is printed where it cannot be redrawn.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How many of the nodes that have one problem are named.
+const MOST_NAMES: usize = 12;
 
 /// Returns whether W is stalled, a gap is open, a restore is unfinished, or the archive or the stores lack what must be kept.
 pub async fn show(client: &Client, format: Format) -> Result<bool> {
@@ -88,8 +91,25 @@ fn summary(status: &Status) -> Vec<String> {
     lines.extend(status.archive.lack_of_room.iter().map(|lack| format!("Room         {lack}")));
     let building = status.next_decoder.iter();
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));
-    lines.extend(status.problems.iter().map(|problem| format!("Problem      {problem}")));
+    let problems = status.problems.iter().map(|problem| attributed(problem, &status.nodes, &status.node));
+    lines.extend(problems.map(|problem| format!("Problem      {problem}")));
     lines
+}
+
+/// A node words its problem without saying who it is, and many may have the same one. The node that was
+/// `asked` adds those of its own that the ledger does not list.
+fn attributed(problem: &str, nodes: &[NodeStatus], asked: &str) -> String {
+    let first_word = problem.split(' ').next();
+    let has_it = nodes.iter().filter(|node| node.problems.iter().any(|own| own == problem));
+    match &Vec::from_iter(has_it.map(|node| node.name.as_str()))[..] {
+        [] if matches!(first_word, Some("it" | "its")) => format!("{asked}: {problem}"),
+        [] => problem.into(),
+        [name] if first_word == Some(name) => problem.into(),
+        names if names.len() > MOST_NAMES => {
+            format!("{} and {} more: {problem}", names[..MOST_NAMES].join(", "), names.len() - MOST_NAMES)
+        }
+        names => format!("{}: {problem}", names.join(", ")),
+    }
 }
 
 /// By this machine's clock.
@@ -150,4 +170,28 @@ fn progress(status: &Status, earlier: &Sample) -> String {
     };
     let (block, events) = (block.map_or("none".into(), |block| block.to_string()), HumanCount(status.stored_events));
     format!("W {block} | {events} events | {} events/s | {outlook}", HumanCount(rate as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_problem_is_printed_with_the_nodes_that_have_it() {
+        let node = |nth: usize| {
+            let problems =
+                [(nth == 1, "its view is old"), (nth == 2, "n2 exits"), (nth < 2, "it waits"), (true, "all")];
+            let problems = Vec::from_iter(problems.iter().filter(|(has, _)| *has).map(|(_, problem)| problem));
+            let node = serde_json::json!({
+                "name": format!("n{nth}"), "address": "", "roles": [], "up": true, "writable": true, "draining": false,
+                "files": 0, "bytes": 0, "problems": problems,
+            });
+            serde_json::from_value(node).unwrap()
+        };
+        let nodes = Vec::from_iter((0..MOST_NAMES + 3).map(node));
+        let printed =
+            ["its view is old", "n2 exits", "it waits", "one zone", "its own"].map(|it| attributed(it, &nodes, "n5"));
+        assert_eq!(printed, ["n1: its view is old", "n2 exits", "n0, n1: it waits", "one zone", "n5: its own"]);
+        assert!(attributed("all", &nodes, "n5").ends_with("n10, n11 and 3 more: all"));
+    }
 }

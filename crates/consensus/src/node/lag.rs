@@ -1,13 +1,15 @@
 //! Whether this node's view stays behind the leader's. Such a node sends heartbeats and so counts as up, but can confirm nothing.
 
+use crate::messages::READ_PATIENCE;
 use crate::node::LocalNode;
-use ledger::Revision;
+use futures::FutureExt;
+use ledger::{HEARTBEAT_INTERVAL, Revision};
 
 const PROBLEM_KEY: &str = "view";
 const BEHIND: &str = "its view of the ledger stays behind, so it answers no question: look at its link and its load";
 
-/// For how many answered heartbeats a revision of the leader's may be lacking, which is ten seconds. A pause has none.
-const PATIENCE: u32 = 40;
+/// For how many answered heartbeats a revision of the leader's may be lacking: as long as a question waits. A pause has none.
+const PATIENCE: u32 = (READ_PATIENCE.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
 
 #[derive(Default)]
 pub struct Lag {
@@ -32,7 +34,10 @@ impl Lag {
 impl LocalNode {
     /// Takes the revision that the leader had when it heard a heartbeat.
     pub fn note_heard(&self, leaders: Revision) {
-        let is_behind = self.lag.lock().note(leaders, self.replica.revision());
+        let mut lag = self.lag.lock();
+        // So a mirror that has no readers leaves a member that is behind too.
+        self.replica.demand(lag.awaited.min(leaders)).now_or_never();
+        let is_behind = lag.note(leaders, self.replica.revision());
         self.vitals.set_problem(PROBLEM_KEY, is_behind.then(|| BEHIND.into()));
     }
 }
@@ -49,9 +54,11 @@ mod tests {
 
     #[test]
     fn a_view_is_behind_only_while_it_lacks_old_revisions() {
-        assert!(!verdicts(|leaders| leaders.saturating_sub(30)).contains(&true));
+        assert!(!verdicts(|leaders| leaders.saturating_sub(12)).contains(&true));
+        // Five seconds behind, it refuses every question.
+        assert!(!verdicts(|leaders| leaders.saturating_sub(20))[50..].contains(&false));
         assert!(!verdicts(|leaders| leaders / 4)[200..].contains(&false));
         let stuck = verdicts(|leaders| if leaders < 100 { 0 } else { leaders - 1 });
-        assert_eq!([stuck[30], stuck[50], stuck[110]], [false, true, false]);
+        assert_eq!([stuck[12], stuck[50], stuck[110]], [false, true, false]);
     }
 }
