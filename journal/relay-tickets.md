@@ -19,4 +19,4 @@ Places have their true revision too, so that the check is seldom needed.
 **The check.** A model has three mirrors that are two messages behind two members, which may be wrong about how far a message goes. It uses the real `Relays` and the real rule, and has no time-outs. All mirrors catch up in every order: 49,266 states with one clock, and 45,588 with one member's far ahead. Without the rule it finds a ring.
 My first version counted orders and not states, and by a count of the interleavings would not have ended.
 
-**What stays.** A relay that is cut off from the members, and not from its children, still costs them 8 s once.
+**What stays.** A relay that is cut off from the members, and not from its children, cost them 8 s once, until [mirrors came to go by progress](mirrors-go-by-progress.md).

@@ -6,4 +6,4 @@
 snapshot and passed it on. A relay's patience ran only while it was idle. We first suspected the leader, and a deadlock.
 
 **The fix.** A mirror leaves a relay at its fourth beginning, and asks a member. In 388 starved starts none then hung, against one in the first 54.
-`a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot` fails without it.
+`a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot` failed without it. [A rule of pace](../mirrors-go-by-progress.md) has since replaced the count.

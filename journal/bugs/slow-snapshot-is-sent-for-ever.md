@@ -14,4 +14,5 @@ So a node gains on the ledger as long as its link carries more bytes than the le
 
 **Not run.** The last two have unit tests only. No snapshot was sent over a narrow link for as long as it takes to commit so many entries.
 
-**A fourth cause is open.** An independent test of these fixes on narrow links, run by a model, still saw a snapshot begun again for ever: at 256 kbit/s, and at 2 Mbit/s with an outage of one second in ten. A mirror drops all its pieces after 0.7 s without a whole one of 32 KiB. Its patience doubles at each break, but every piece takes a tenth off again. It should go by bytes, as Raft's transfers do.
+**A fourth cause.** An independent test of these fixes on narrow links, run by a model, still saw a snapshot begun again for ever: at 256 kbit/s, and at 2 Mbit/s with an outage of one second in ten. A mirror dropped all its pieces after 0.7 s without a whole one of 32 KiB. Its patience doubled at each break, but every piece took a tenth off again.
+Now only a whole message takes that off, and a mirror that has left one feed [waits out a silence for as long as its message has taken so far](../mirrors-go-by-progress.md). The test is `a_mirror_gets_a_snapshot_that_takes_longer_than_the_time_between_outages`.

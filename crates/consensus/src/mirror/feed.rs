@@ -2,15 +2,17 @@
 //!
 //! Hundreds of mirrors can ask for more than a link carries, and Raft's own messages share the members' links. So the
 //! leader feeds only those that no other member will, large messages leave each node one at a time, and mirrors that
-//! need one at about the same time are sent to one another. Whatever any node has applied is committed, so it does not
-//! matter which a mirror hears it from.
+//! would wait long for one are sent to one another. A feed has only what is committed, so it does not matter which node
+//! a mirror hears it from.
 
+use crate::messages::BASE_TIMEOUT;
 use crate::node::LocalNode;
-use crate::node::incoming::{Cursor, Ending, Piece};
-use crate::node::relays::{Need, Relays, SHARED_FOR, Ticket};
+use crate::node::incoming::{Cursor, Ending, Heading, Piece};
+use crate::node::relays::{Need, Referral, Relays, SHARED_FOR, Ticket};
 use crate::types::Encoded;
 use bytes::Bytes;
 use corvid::B256;
+use futures::future::OptionFuture;
 use futures::stream::{self, StreamExt};
 use ledger::{Generation, Revision, State};
 use serde::{Deserialize, Serialize};
@@ -29,10 +31,17 @@ const BATCH_SPACING: Duration = Duration::from_millis(1);
 /// Anything larger waits its turn.
 const LARGE_BYTES: usize = 256 << 10;
 
+/// The most that one message has of several requests. So a slow relay holds a mirror up only for that much.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// A mirror that would have its turn for requests within this time is not sent to another. A wary one waits for
+/// [`BASE_TIMEOUT`], and no longer, so that a tree whose root has failed forms again.
+const SHORT_WAIT: Duration = Duration::from_millis(50);
+
 /// A message goes in pieces, so that a slow link is not taken for a silent one.
 const PIECE_BYTES: usize = 32 << 10;
 
-/// The rate of one node's large messages to all its mirrors together: half of a gigabit link.
+/// The rate of one node's large messages of each kind to all its mirrors together: half of a gigabit link.
 const LARGE_BYTES_PER_SECOND: f64 = 62.5e6;
 
 /// How far a timer may run late without lowering that rate.
@@ -49,8 +58,10 @@ pub struct Follow {
     /// That of the state which it has seen.
     pub generation: Generation,
     pub asks: Asks,
-    /// Where the mirror would pass a large message on. Without it, the mirror is not sent to another either.
-    pub address: Option<String>,
+    /// Where the mirror would pass a large message on.
+    pub address: String,
+    /// Whether it would rather have its first message from a member: see `patience`.
+    pub is_wary: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -103,42 +114,46 @@ impl net::Call for CatchUp {
     type Reply = Option<(Vec<Encoded>, B256)>;
 }
 
-/// A message, and the revision to which it brings a mirror.
 #[derive(Clone)]
 struct Update {
-    revision: Revision,
+    heading: Heading,
     bytes: Bytes,
-    ending: Ending,
+}
+
+impl Heading {
+    fn of_requests(seen: Revision, requests: &[Encoded]) -> Self {
+        Self { need: Need::Requests, serves: seen..Revision(seen.0 + requests.len() as u64) }
+    }
 }
 
 impl Update {
     fn of_requests(seen: Revision, requests: &[Encoded]) -> Option<Self> {
-        let bytes = postcard::to_stdvec(requests).ok()?.into();
-        Some(Self { revision: Revision(seen.0 + requests.len() as u64), bytes, ending: Ending::Requests })
+        Some(Self { heading: Heading::of_requests(seen, requests), bytes: postcard::to_stdvec(requests).ok()?.into() })
     }
 
     fn of_state(state: &State) -> Option<Self> {
-        let bytes = postcard::to_stdvec(state).ok()?.into();
-        Some(Self { revision: state.revision, bytes, ending: Ending::Snapshot })
+        let heading = Heading { need: Need::Snapshot, serves: Revision(0)..state.revision };
+        Some(Self { heading, bytes: postcard::to_stdvec(state).ok()?.into() })
     }
 
     fn in_pieces(self) -> Vec<Piece> {
-        let Self { revision, bytes, ending } = self;
-        let heading = (ending == Ending::Snapshot).then(|| (Bytes::new(), Ending::SnapshotBegins(revision)));
-        let count = bytes.len().div_ceil(PIECE_BYTES).max(1);
+        let Self { heading, bytes } = self;
+        let (count, is_snapshot) = (bytes.len().div_ceil(PIECE_BYTES).max(1), heading.need == Need::Snapshot);
+        let ending = if is_snapshot { Ending::Snapshot } else { Ending::Requests };
+        let begins = (is_snapshot || count > 1).then(|| (Bytes::new(), Ending::Begins(heading)));
         let piece = |nth: usize| {
             let range = nth * PIECE_BYTES..bytes.len().min((nth + 1) * PIECE_BYTES);
-            (bytes.slice(range), if nth + 1 == count { ending } else { Ending::More })
+            (bytes.slice(range), if nth + 1 == count { ending.clone() } else { Ending::More })
         };
-        heading.into_iter().chain((0..count).map(piece)).collect()
+        begins.into_iter().chain((0..count).map(piece)).collect()
     }
 }
 
 /// What a node's subscribers share.
 struct Outlet {
     local: Arc<LocalNode>,
-    /// When the next large message may leave. The lock is fair, so it is also their queue.
-    free_at: Mutex<Instant>,
+    /// When the next large message may leave, by its [`Need`]. So no reader waits for the snapshots of nodes that start.
+    free_at: [parking_lot::Mutex<Instant>; 2],
     snapshot: Mutex<Option<Update>>,
     relays: parking_lot::Mutex<Relays>,
     /// By each feed's ID, the revision that its mirror is waiting for.
@@ -150,15 +165,17 @@ struct Subscriber {
     follow: Follow,
     not_before: Instant,
     demanded: watch::Receiver<Revision>,
-    relayed: Cursor,
+    /// The message that is being passed on as it arrives, if any.
+    relayed: Option<(Need, Cursor)>,
     /// The large message that waits its turn, if any. In a task, so that a stalled mirror holds up no other.
-    large: JoinSet<Option<Update>>,
+    large: JoinSet<Option<Result<Update, Referral>>>,
     is_over: bool,
 }
 
 pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
     let (snapshot, relays, feeds) = Default::default();
-    let outlet = Arc::new(Outlet { local, free_at: Mutex::new(Instant::now()), snapshot, relays, feeds });
+    let free_at = [Instant::now(); 2].map(Into::into);
+    let outlet = Arc::new(Outlet { local, free_at, snapshot, relays, feeds });
     let (hurried, asked) = (outlet.clone(), outlet.clone());
     routes.handle(move |Hurry { feed, revision }| {
         hurried.feeds.lock().get(&feed).inspect(|demanded| _ = demanded.send(revision));
@@ -182,8 +199,15 @@ impl Subscriber {
     fn new(outlet: Arc<Outlet>, follow: Follow) -> Self {
         let (hurry, demanded) = watch::channel(Revision(0));
         outlet.feeds.lock().insert(follow.id, hurry);
-        let (not_before, relayed) = (Instant::now(), Cursor::default());
-        Self { outlet, follow, not_before, demanded, relayed, large: JoinSet::new(), is_over: false }
+        Self {
+            outlet,
+            follow,
+            not_before: Instant::now(),
+            demanded,
+            relayed: None,
+            large: JoinSet::new(),
+            is_over: false,
+        }
     }
 
     /// `None` sends the mirror elsewhere.
@@ -197,19 +221,30 @@ impl Subscriber {
         if self.is_over || (own.number == theirs.number && own != theirs) || !self.outlet.serves(asks) {
             return None;
         }
-        if !self.large.is_empty() {
-            let Ok(update) = timeout(IDLE_INTERVAL, self.large.join_next()).await else { return idle };
-            return Some(self.send(update?.ok()??));
+        if let Some((need, cursor)) = &mut self.relayed {
+            let piece = cursor.next().await?;
+            let begins = book(&mut self.outlet.free_at[*need as usize].lock(), piece.0.len());
+            sleep_until(begins).await;
+            return Some(vec![piece]);
         }
-        let is_relaying = self.relayed.has_begun();
+        if !self.large.is_empty() {
+            let Ok(turn) = timeout(IDLE_INTERVAL, self.large.join_next()).await else { return idle };
+            return match turn?.ok()?? {
+                Ok(update) => Some(self.send(update)),
+                Err(referral) => {
+                    self.is_over = true;
+                    Some(vec![(postcard::to_stdvec(&referral).ok()?.into(), Ending::Referral)])
+                }
+            };
+        }
+        let relayed = asks.ticket().map(async |Ticket { need, .. }| (need, incoming.find(need, seen).await));
         tokio::select! {
             biased;
-            piece = incoming.next_piece(seen, &mut self.relayed), if asks.ticket().is_some() && asks.takes_snapshot() => {
-                self.is_over = piece.1 == Ending::Snapshot;
-                take_turn(&mut *self.outlet.free_at.lock().await, piece.0.len()).await;
-                return Some(vec![piece]);
+            Some(relayed) = OptionFuture::from(relayed) => {
+                self.relayed = Some(relayed);
+                return Some(Vec::new());
             }
-            _ = replica.reach(seen.next()), if !is_relaying => {}
+            _ = replica.reach(seen.next()) => {}
             () = sleep(IDLE_INTERVAL) => {
                 return idle.filter(|_| asks.ticket().is_none_or(|theirs| theirs.may_wait_behind(*ticket.lock())));
             }
@@ -217,26 +252,22 @@ impl Subscriber {
         if Instant::now() < self.not_before {
             timeout_at(self.not_before, self.demanded.wait_for(|&demanded| demanded > seen)).await.ok();
         }
-        self.not_before = Instant::now() + BATCH_SPACING * self.outlet.feeds.lock().len() as u32;
-        let (need, end) = match replica.requests_after(seen) {
-            Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= LARGE_BYTES => {
-                return Some(self.send(Update::of_requests(seen, &requests)?));
+        match replica.requests_after(seen).map(first_batch) {
+            Some(requests) if bytes_of(&requests) <= LARGE_BYTES => {
+                self.not_before = Instant::now() + BATCH_SPACING * self.outlet.feeds.lock().len() as u32;
+                Some(self.send(Update::of_requests(seen, &requests)?))
             }
-            Some(requests) => (Need::Requests, Revision(seen.0 + requests.len() as u64)),
-            None if asks.takes_snapshot() => (Need::Snapshot, replica.revision()),
-            None => return None,
-        };
-        let place = |address: &String| self.outlet.relays.lock().place(address, need, seen..end);
-        if let Some(referral) = self.follow.address.as_ref().and_then(place) {
-            self.is_over = true;
-            return Some(vec![(postcard::to_stdvec(&referral).ok()?.into(), Ending::Referral)]);
+            None if !asks.takes_snapshot() => None,
+            requests => {
+                self.large.spawn(self.outlet.clone().in_turn(self.follow.clone(), requests));
+                idle
+            }
         }
-        self.large.spawn(self.outlet.clone().in_turn(seen, asks));
-        idle
     }
 
     fn send(&mut self, update: Update) -> Vec<Piece> {
-        (self.follow.seen, self.is_over) = (update.revision, self.follow.asks.ticket().is_some());
+        (self.follow.seen, self.follow.is_wary) = (update.heading.serves.end, false);
+        self.is_over = self.follow.asks.ticket().is_some();
         update.in_pieces()
     }
 }
@@ -252,30 +283,59 @@ impl Outlet {
         }
     }
 
-    /// The large message for a mirror that has `seen`, once those before it have had their time on the link.
-    async fn in_turn(self: Arc<Self>, seen: Revision, asks: Asks) -> Option<Update> {
-        let mut free_at = self.free_at.lock().await;
-        let update = match self.local.replica.requests_after(seen) {
-            Some(requests) => spawn_blocking(move || Update::of_requests(seen, &requests)).await.ok()??,
-            None if asks.takes_snapshot() => self.snapshot(seen).await?,
-            None => return None,
+    /// The `requests`, or else a snapshot, once those before it have had their time on the link. Or whom to ask for it.
+    async fn in_turn(
+        self: Arc<Self>,
+        follow: Follow,
+        requests: Option<Vec<Encoded>>,
+    ) -> Option<Result<Update, Referral>> {
+        let Some(requests) = requests else {
+            let update = self.snapshot(follow.seen).await?;
+            return Some(self.await_turn(&follow, update.heading.clone(), update.bytes.len()).await.map(|()| update));
         };
-        take_turn(&mut free_at, update.bytes.len()).await;
-        Some(update)
+        Some(match self.await_turn(&follow, Heading::of_requests(follow.seen, &requests), bytes_of(&requests)).await {
+            Ok(()) => Ok(spawn_blocking(move || Update::of_requests(follow.seen, &requests)).await.ok()??),
+            Err(referral) => Err(referral),
+        })
+    }
+
+    /// Waits until the message leaves this node, for the mirror itself or for the root of its tree.
+    async fn await_turn(
+        &self,
+        follow: &Follow,
+        Heading { need, serves }: Heading,
+        bytes: usize,
+    ) -> Result<(), Referral> {
+        let (begins, referral) = {
+            let (mut free_at, now) = (self.free_at[need as usize].lock(), Instant::now());
+            let is_soon = match need {
+                _ if follow.is_wary => *free_at <= now + BASE_TIMEOUT,
+                Need::Requests => *free_at <= now + SHORT_WAIT,
+                Need::Snapshot => false,
+            };
+            let (mut relays, step) = (self.relays.lock(), follow.seen..serves.end);
+            let takes_referral = !is_soon && follow.asks.ticket().is_none();
+            let (begins, referral) = relays.place(&follow.address, need, step, takes_referral, now.max(*free_at));
+            (if referral.is_some() { begins } else { book(&mut free_at, bytes) }, referral)
+        };
+        sleep_until(begins).await;
+        referral.map_or(Ok(()), Err)
     }
 
     async fn missed(self: Arc<Self>, CatchUp { seen, confirmed }: CatchUp) -> <CatchUp as net::Call>::Reply {
         self.serves(Asks::Member).then_some(())?;
         self.local.replica.reach(confirmed).await;
         let (requests, lineage) = self.local.replica.missed_since(seen, MAX_MISSED_BYTES)?;
-        take_turn(&mut *self.free_at.lock().await, requests.iter().map(|request| request.0.len()).sum()).await;
+        let begins = book(&mut self.free_at[Need::Requests as usize].lock(), bytes_of(&requests));
+        sleep_until(begins).await;
         Some((requests, lineage))
     }
 
     /// An encoded state, past `seen`, from which the feed can go on.
     async fn snapshot(self: &Arc<Self>, seen: Revision) -> Option<Update> {
         let (mut kept, replica) = (self.snapshot.lock().await, &self.local.replica);
-        if kept.as_ref().is_none_or(|kept| kept.revision <= seen || replica.requests_after(kept.revision).is_none()) {
+        let revision = kept.as_ref().map(|kept| kept.heading.serves.end);
+        if revision.is_none_or(|revision| revision <= seen || replica.requests_after(revision).is_none()) {
             let state = State::clone(&replica.view_to_send());
             *kept = spawn_blocking(move || Update::of_state(&state)).await.ok()?;
             kept.as_ref().inspect(|kept| replica.note_state_bytes(kept.bytes.len()));
@@ -289,9 +349,25 @@ impl Outlet {
     }
 }
 
-/// Waits until the link is free, and books it for `bytes`.
-async fn take_turn(free_at: &mut Instant, bytes: usize) {
-    sleep_until(*free_at).await;
+fn bytes_of(requests: &[Encoded]) -> usize {
+    requests.iter().map(|request| request.0.len()).sum()
+}
+
+/// As many of the first as one message takes, and at least one.
+fn first_batch(mut requests: Vec<Encoded>) -> Vec<Encoded> {
+    let mut bytes = 0;
+    let overflows = |request: &Encoded| {
+        bytes += request.0.len();
+        bytes > BATCH_BYTES
+    };
+    let fit = requests.iter().position(overflows).unwrap_or(requests.len());
+    requests.truncate(fit.max(1));
+    requests
+}
+
+/// Books the link for `bytes`, and gives the time at which they may leave.
+fn book(free_at: &mut Instant, bytes: usize) -> Instant {
     let begins = (Instant::now() - TIMER_SLACK).max(*free_at);
     *free_at = begins + Duration::from_secs_f64(bytes as f64 / LARGE_BYTES_PER_SECOND);
+    begins
 }

@@ -1,34 +1,25 @@
 //! Mirroring: keeping this node's view fresh from another's feed.
 
 pub mod feed;
+mod patience;
 mod saved;
 mod stall;
 mod witness;
 
 use crate::client::Consensus;
 use crate::mirror::feed::{Asks, Follow, Hurry};
+use crate::mirror::patience::Patience;
 use crate::node::LocalNode;
 use crate::node::incoming::Ending;
 use crate::node::relays::Referral;
-use crate::replica;
+use crate::replica::{self, Replica};
+use crate::types::Encoded;
+use bytes::Bytes;
 use futures::{StreamExt, future::OptionFuture};
-use ledger::{State, stored::Versioned};
-use std::{convert::Infallible, error::Error, path::PathBuf, sync::Arc, time::Duration};
+use ledger::{Revision, State, stored::Versioned};
+use std::{convert::Infallible, error::Error, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
-
-/// Silence after which a mirror turns to the next member.
-const PATIENCE: Duration = Duration::from_millis(700);
-
-/// Each silence doubles a mirror's patience, up to this, so that busy members are not buried in handshakes.
-/// Each message takes a tenth off again.
-const MAX_PATIENCE: Duration = Duration::from_secs(6);
-
-/// How long a relay may have nothing to pass on. It may be cut off from the members.
-const RELAY_PATIENCE: Duration = Duration::from_secs(8);
-
-/// How often a relay may begin a snapshot. Its own feed may keep breaking.
-const RELAYED_BEGINNINGS: usize = 3;
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long a feed has to bring a revision that someone is waiting for, before it is told to hurry.
 const HURRY_AFTER: Duration = Duration::from_millis(1);
@@ -41,11 +32,10 @@ const LEADERLESS_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Mirror {
     consensus: Arc<Consensus>,
-    patience: Duration,
-    /// False from a referral, or from leaving a feed, until the next message that brings something. So a relay that fails
-    /// costs one wait, and those that were sent to this mirror meanwhile need not leave it.
-    takes_referrals: bool,
+    patience: Patience,
 }
+
+type Failure = Box<dyn Error + Send + Sync>;
 
 /// Where a feed that has ended leaves a mirror to turn.
 enum Turn {
@@ -62,7 +52,7 @@ pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
         let saved = resumed.await.flatten().unwrap_or_default();
         tokio::spawn(net::supervisor::vital("saving the mirror", saved::keep_saving(local.clone(), dir, saved)));
     }
-    let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
+    let mut mirror = Mirror { consensus, patience: Patience::new() };
     loop {
         let seen = local.replica.revision();
         if local.node.roles.ledger || local.may_forget(local.viewed()).await {
@@ -87,7 +77,8 @@ impl Mirror {
 
     /// Asks the members in turn, the leader last, until one has brought something and stopped.
     async fn try_members(&mut self) {
-        let (local, members) = (self.consensus.local.clone(), self.consensus.members_to_follow());
+        let (local, mut members) = (self.consensus.local.clone(), self.consensus.members_to_follow());
+        members.sort_by_key(|member| Some(&**member) == self.patience.left());
         for asks in [Asks::Follower, Asks::Member] {
             for mut member in members.iter().cloned() {
                 let seen = local.replica.revision();
@@ -95,7 +86,8 @@ impl Mirror {
                     match turn {
                         Turn::Member(other) => member = other,
                         Turn::Relay(Referral { relay, ticket }) => {
-                            self.takes_referrals = false;
+                            // A message that keeps pace undoes this.
+                            self.patience.leave(&relay);
                             *local.ticket.lock() = Some(ticket);
                             self.follow(&relay, Asks::Relay(ticket)).await;
                             *local.ticket.lock() = None;
@@ -119,79 +111,79 @@ impl Mirror {
         followed.inspect_err(|error| tracing::debug!(address, error, "the ledger's feed broke")).ok().flatten()
     }
 
-    async fn try_follow(
-        &mut self,
-        address: &str,
-        asks: Asks,
-        id: u64,
-    ) -> Result<Option<Turn>, Box<dyn Error + Send + Sync>> {
-        let local = self.consensus.local.clone();
+    async fn try_follow(&mut self, address: &str, asks: Asks, id: u64) -> Result<Option<Turn>, Failure> {
+        let (consensus, local) = (self.consensus.clone(), self.consensus.local.clone());
         let mut state = Versioned::from(State::clone(&local.replica.view()));
-        let own = self.takes_referrals.then(|| local.node.callee());
         let generation = state.current().map(|state| state.record.generation).unwrap_or_default();
-        let follow = Follow { id, seen: state.revision(), generation, asks, address: own };
-        let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
-        let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
-        let (mut beginnings, mut has_answered) = (0, false);
+        let (seen, is_wary) = (state.revision(), self.patience.left().is_some());
+        let follow = Follow { id, seen, generation, asks, address: local.node.callee(), is_wary };
+        let mut pieces = local.peers.stream(address, &follow, patience::LONGEST_SILENCE);
+        let (mut whole, mut receiving, mut after, mut relay) = (Vec::new(), None, None, None);
+        let (is_member, mut overtaker) = (asks.ticket().is_none(), pin!(consensus.overtaker_of(address)));
+        self.patience.begin_feed(!is_member);
         while self.is_needed() {
             let next = tokio::select! {
                 biased;
-                next = timeout(self.patience, pieces.next()) => next,
-                other = self.consensus.replacement_for(address), if asks.ticket().is_none() => {
-                    tracing::debug!(address, other, "the ledger's feed holds up a reader, so this node turns to another");
-                    self.takes_referrals = false;
-                    return Ok(Some(Turn::Member(other)));
+                next = timeout_at(self.patience.deadline(), pieces.next()) => next,
+                other = consensus.replacement_for(address), if is_member && !self.patience.stays() => {
+                    return Ok(Some(self.turn(address, other, "holds up a reader")));
+                }
+                other = &mut overtaker, if is_member && self.patience.is_between_messages() => {
+                    return Ok(Some(self.turn(address, other, "is behind")));
                 }
             };
-            let silence = |_: &_| {
-                self.patience = MAX_PATIENCE.min(2 * self.patience);
-                self.takes_referrals &= !has_answered;
-            };
-            let Some(piece) = next.inspect_err(silence)? else { break };
+            let Some(piece) = next.inspect_err(|_| self.patience.run_out(address))? else { break };
             let (bytes, ending) = piece?;
-            has_answered = true;
-            self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
-            if let Ending::SnapshotBegins(revision) = ending {
-                beginnings += 1;
-                if asks.ticket().is_some() && beginnings > RELAYED_BEGINNINGS {
-                    break;
-                }
-                whole.clear();
-                drop(snapshot.take());
-                snapshot = Some(local.incoming.begin(revision));
+            if let Ending::Begins(heading) = ending {
+                self.patience.begin_message();
+                (after, receiving) = (Some(heading.serves.start), Some(local.incoming.begin(heading)));
+                continue;
             }
+            self.patience.note_piece(bytes.len());
             if !bytes.is_empty() {
-                snapshot.as_ref().inspect(|snapshot| snapshot.push((bytes.clone(), ending)));
+                receiving.as_ref().inspect(|receiving| receiving.push((bytes.clone(), ending.clone())));
                 whole.push(bytes);
-                last_bytes = Instant::now();
             }
-            match ending {
-                Ending::More if asks.ticket().is_some() && last_bytes.elapsed() > RELAY_PATIENCE => break,
-                Ending::More | Ending::SnapshotBegins(_) => {}
-                Ending::Referral => relay = Some(postcard::from_bytes(&std::mem::take(&mut whole).concat())?),
-                Ending::Requests => {
-                    let requests = postcard::from_bytes(&std::mem::take(&mut whole).concat())?;
-                    replica::advance(&local.replica, &mut state, requests).await?;
-                }
-                Ending::Snapshot => {
-                    let (replica, whole) = (local.replica.clone(), std::mem::take(&mut whole));
-                    let replaced = std::mem::take(&mut state);
-                    let install = move || {
-                        let state = postcard::from_bytes(&whole.concat()).inspect(|state| replica.publish(state, &[]));
-                        drop(replaced);
-                        state
-                    };
-                    (state, snapshot) = (spawn_blocking(install).await??.into(), None);
-                }
-            }
-            self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
-            if self.takes_referrals && follow.address.is_none() && asks.ticket().is_none() {
-                // A new feed tells the member so.
-                return Ok(Some(Turn::Member(address.into())));
+            if ending == Ending::Referral {
+                relay = Some(postcard::from_bytes(&whole.concat())?);
+            } else if ending.ends_message() {
+                self.patience.end_message();
+                drop(receiving.take());
+                state = apply(&local.replica, state, after.take(), std::mem::take(&mut whole), ending).await?;
             }
         }
         Ok(relay.map(Turn::Relay))
     }
+
+    fn turn(&mut self, address: &str, other: String, fault: &str) -> Turn {
+        tracing::debug!(address, other, "the ledger's feed {fault}, so this node turns to another");
+        self.patience.leave(address);
+        Turn::Member(other)
+    }
+}
+
+/// Publishes the state that a message leads to. Requests that a relay passes on may begin `after` an earlier revision.
+async fn apply(
+    replica: &Arc<Replica>,
+    mut state: Versioned,
+    after: Option<Revision>,
+    pieces: Vec<Bytes>,
+    ending: Ending,
+) -> Result<Versioned, Failure> {
+    if ending == Ending::Snapshot {
+        let replica = replica.clone();
+        let install = move || {
+            let next = postcard::from_bytes(&pieces.concat()).inspect(|next| replica.publish(next, &[]));
+            drop(state);
+            next
+        };
+        return Ok(spawn_blocking(install).await??.into());
+    }
+    let seen = state.revision();
+    let known = seen.0.checked_sub(after.unwrap_or(seen).0).ok_or("the requests begin too late")?;
+    let requests: Vec<Encoded> = postcard::from_bytes(&pieces.concat())?;
+    replica::advance(replica, &mut state, requests.into_iter().skip(known as usize).collect()).await?;
+    Ok(state)
 }
 
 /// A member spaces out its batches by the number of its mirrors, but not for one on which a caller is waiting.
@@ -202,7 +194,7 @@ async fn keep_hurrying(local: &LocalNode, address: &str, feed: u64) -> Infallibl
         sleep(HURRY_AFTER).await;
         let revision = *demanded.borrow_and_update();
         if revision > local.replica.revision() {
-            local.peers.call(address, &Hurry { feed, revision }, MAX_PATIENCE).await.ok();
+            local.peers.call(address, &Hurry { feed, revision }, patience::LONGEST).await.ok();
         }
     }
 }

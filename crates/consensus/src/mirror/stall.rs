@@ -1,15 +1,16 @@
-//! Leaving a feed that has fallen silent while a reader waits, long before a mirror's patience would end.
+//! Leaving a member that holds up a reader, because it has fallen silent or behind, whatever a mirror's patience says.
 //!
 //! Its member is judged only against the others. So no feed is left because this node is the slow one, or every machine is.
 
 use crate::client::Consensus;
-use crate::messages::{Answer, Ask};
+use crate::messages::{Answer, Ask, BASE_TIMEOUT};
 use crate::mirror::feed::IDLE_INTERVAL;
 use futures::{StreamExt, stream::FuturesUnordered};
+use ledger::Revision;
 use std::future::{pending, ready};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// How long the feed has to bring anything, and then its member to answer a probe, before others are asked.
 const DOUBT_AFTER: Duration = Duration::from_millis(25);
@@ -18,8 +19,11 @@ const DOUBT_AFTER: Duration = Duration::from_millis(25);
 const ANSWERS: usize = 5;
 const PAUSE: Duration = Duration::from_millis(8);
 
+/// How long a member may lack a revision that a reader needs, before the others are asked for it.
+const BEHIND_AFTER: Duration = Duration::from_millis(300);
+
 impl Consensus {
-    /// Waits until `feeder` holds up a reader, and gives a follower that has what the reader needs.
+    /// Waits until `feeder` is silent while a reader waits, and gives a follower that has what the reader needs.
     pub(super) async fn replacement_for(self: &Arc<Self>, feeder: &str) -> String {
         let (local, mut demands) = (&self.local, self.local.replica.demanded.subscribe());
         // A reader that waits for an election will need the feed next, and a lost zone may take both.
@@ -35,17 +39,38 @@ impl Consensus {
         }
         let demanded = *demands.borrow();
         sleep(DOUBT_AFTER).await;
-        let (leader, mut others) = (local.leader.newest().map(|lead| lead.info.callee()), self.members_to_follow());
+        first_to_outpace(feeder.into(), self.followers_but(feeder), |member| self.probe(member, demanded)).await
+    }
+
+    /// Waits until `feeder` lacks what a reader has long waited for, and gives a follower that has it.
+    pub(super) async fn overtaker_of(self: &Arc<Self>, feeder: &str) -> String {
+        let (replica, mut demands) = (&self.local.replica, self.local.replica.demanded.subscribe());
+        loop {
+            let unmet = demands.wait_for(|demanded| *demanded > replica.revision());
+            let demanded = *unmet.await.expect("the replica has the sender");
+            let is_late = timeout(BEHIND_AFTER, replica.reach(demanded)).await.is_err();
+            if !is_late || self.probe(feeder.into(), demanded).await != Some(false) {
+                continue;
+            }
+            let has_it = async |member: String| self.probe(member.clone(), demanded).await?.then_some(member);
+            let others = FuturesUnordered::from_iter(self.followers_but(feeder).into_iter().map(has_it));
+            if let Ok(Some(member)) = timeout(BASE_TIMEOUT, others.filter_map(ready).next()).await {
+                return member;
+            }
+        }
+    }
+
+    fn followers_but(&self, feeder: &str) -> Vec<String> {
+        let (leader, mut others) =
+            (self.local.leader.newest().map(|lead| lead.info.callee()), self.members_to_follow());
         others.retain(|member| member != feeder && Some(member) != leader.as_ref());
+        others
+    }
+
+    async fn probe(self: &Arc<Self>, member: String, demanded: Revision) -> Option<bool> {
+        let Ok(Some(Answer::Position(it))) = self.ask_in_background(&member, Ask::Position).await else { return None };
         // Another generation is followed only once `witness` has checked the record.
-        let generation = local.replica.view().record.generation;
-        let probe = |member: String| async move {
-            let Ok(Some(Answer::Position(it))) = self.ask_in_background(&member, Ask::Position).await else {
-                return None;
-            };
-            (it.generation == generation).then_some(it.applied.revision >= demanded)
-        };
-        first_to_outpace(feeder.into(), others, probe).await
+        (it.generation == self.local.replica.view().record.generation).then_some(it.applied.revision >= demanded)
     }
 }
 

@@ -58,21 +58,30 @@ struct Place {
     need: Need,
     /// The mirrors that have seen one of these are brought further by the message that the parent is getting.
     serves: Range<Revision>,
+    /// When that message leaves the member.
     since: Instant,
 }
 
 impl Relays {
-    /// Gives a place to the mirror at `address`, whose next message takes it over `step`. The root gets no referral.
-    pub fn place(&mut self, address: &str, need: Need, step: Range<Revision>) -> Option<Referral> {
+    /// Gives a place to the mirror at `address`, whose next message takes it over `step`, and says when that message
+    /// leaves the member. A root gets no referral, and has its own `turn`.
+    pub fn place(
+        &mut self,
+        address: &str,
+        need: Need,
+        step: Range<Revision>,
+        takes_referral: bool,
+        turn: Instant,
+    ) -> (Instant, Option<Referral>) {
         self.places.retain(|place| place.since.elapsed() < SHARED_FOR && place.parent != address);
         let nth = self.places.iter().position(|place| place.need == need && place.serves.contains(&step.start));
-        let parent = nth.and_then(|nth| self.places.remove(nth));
-        let serves = if need == Need::Snapshot { Revision(0)..step.end } else { step };
-        let own = Place { parent: address.into(), need, serves, since: Instant::now() };
-        self.places.extend(std::iter::repeat_n(own, FAN_OUT));
+        let parent = nth.filter(|_| takes_referral).and_then(|nth| self.places.remove(nth));
+        let (end, since) = parent.as_ref().map_or((step.end, turn), |it| (it.serves.end, it.since.max(Instant::now())));
+        let serves = if need == Need::Snapshot { Revision(0) } else { step.start }..end;
+        self.places.extend(std::iter::repeat_n(Place { parent: address.into(), need, serves, since }, FAN_OUT));
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         self.last_ticket = now.max(self.last_ticket + 1);
-        parent.map(|place| Referral { relay: place.parent, ticket: Ticket { number: self.last_ticket, need } })
+        (since, parent.map(|place| Referral { relay: place.parent, ticket: Ticket { number: self.last_ticket, need } }))
     }
 }
 
@@ -83,7 +92,20 @@ mod tests {
 
     fn parents(relays: &mut Relays, mirrors: [&str; 4], need: Need, step: Range<u64>) -> [String; 4] {
         let step = Revision(step.start)..Revision(step.end);
-        mirrors.map(|mirror| relays.place(mirror, need, step.clone()).map(|it| it.relay).unwrap_or_default())
+        let referrals = mirrors.map(|mirror| relays.place(mirror, need, step.clone(), true, Instant::now()).1);
+        referrals.map(|referral| referral.map(|it| it.relay).unwrap_or_default())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_referral_is_due_when_its_root_has_its_turn() {
+        let (mut relays, turn) = (Relays::default(), |seconds| Instant::now() + Duration::from_secs(seconds));
+        let mut place = |mirror, takes_referral, own| {
+            let (due, referral) = relays.place(mirror, Need::Snapshot, Revision(0)..Revision(9), takes_referral, own);
+            (due, referral.is_some())
+        };
+        assert_eq!(place("a", true, turn(1)), (turn(1), false));
+        assert_eq!(place("b", true, turn(2)), (turn(1), true));
+        assert_eq!(place("c", false, turn(2)), (turn(2), false));
     }
 
     #[test]
@@ -128,8 +150,9 @@ mod tests {
             let (seen, doing) = self.mirrors[mirror];
             let ask = |(member, end): (usize, u64)| {
                 let mut world = self.clone();
-                let referral =
-                    world.members[member].place(MIRRORS[mirror], Need::Requests, Revision(seen)..Revision(end));
+                let step = Revision(seen)..Revision(end);
+                let (_, referral) =
+                    world.members[member].place(MIRRORS[mirror], Need::Requests, step, true, Instant::now());
                 with(
                     world,
                     (seen, referral.map_or(Doing::Fetching, |it| Doing::Waiting(it.relay.parse().unwrap(), it.ticket))),

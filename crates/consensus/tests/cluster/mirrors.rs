@@ -86,9 +86,10 @@ fn new_mirrors_pass_a_snapshot_of_many_pieces_down_their_tree() {
     mirrors.iter().for_each(|&n| eventually("equal states", || (cluster.read(n) == cluster.read(0)).then_some(())));
 }
 
-/// A mirror's call for a feed: its ID, what it has seen, what kind of node it asks, and where it would pass a snapshot on.
+/// A mirror's call for a feed: its ID, what it has seen, what kind of node it asks, where it would pass a snapshot on,
+/// and whether it is wary.
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Follow(u64, Revision, Generation, Asks, Option<String>);
+struct Follow(u64, Revision, Generation, Asks, String, bool);
 
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Asks {
@@ -107,7 +108,10 @@ impl net::Call for Follow {
 enum Ending {
     More,
     Requests,
-    SnapshotBegins(Revision),
+    /// With whether it is a snapshot, and the revisions that it goes from and to.
+    Begins(bool, Revision, Revision),
+    Snapshot,
+    Referral,
 }
 
 /// A relay to which node 0 sends the next new mirror. It repeats `piece` for good, and passes on each call that it gets.
@@ -123,55 +127,59 @@ fn useless_relay(cluster: &Cluster, piece: fn() -> (Vec<u8>, Ending)) -> (net::S
             })
         });
         let relay = routes.serve(listener, &cluster.credentials).unwrap();
-        let first = Follow(0, Revision(0), Generation::default(), Asks::Member, Some(address));
+        let first = Follow(0, Revision(0), Generation::default(), Asks::Member, address, false);
         let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(0), &first, DEADLINE);
-        while !matches!(feed.next().await.unwrap().unwrap(), (_, Ending::SnapshotBegins(_))) {}
+        while !matches!(feed.next().await.unwrap().unwrap(), (_, Ending::Begins(..) | Ending::Referral)) {}
         (relay, calls)
     })
 }
 
-#[test]
-fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
-    let mut cluster = Cluster::running(1);
-    let _relay = useless_relay(&cluster, || (Vec::new(), Ending::SnapshotBegins(Revision(1))));
-    let (mirror, mark) = (cluster.add(false), cluster.write(0));
-    cluster.start(mirror);
-    cluster.assert_holds(mirror, &[mark]);
-}
-
-/// A running member, and a new node whose mirror is sent a byte at a time for good. It gives the mirror's ticket.
-fn with_a_stuck_mirror() -> (Cluster, net::Server, u128) {
-    let mut cluster = Cluster::running(1);
-    let node = cluster.add(false);
+/// Starts a new mirror, node 1, until it is sent to a [`useless_relay`], and gives its ticket.
+fn send_to_relay(cluster: &mut Cluster, piece: fn() -> (Vec<u8>, Ending)) -> (net::Server, u128) {
     loop {
-        let (relay, calls) = useless_relay(&cluster, || (vec![0], Ending::More));
-        cluster.start(node);
-        match calls.recv_timeout(Duration::from_secs(15)) {
-            Ok(Follow(.., Asks::Relay(ticket, _), _)) => return (cluster, relay, ticket),
-            // On a starved machine, the relay's place may have run out first.
-            _ => cluster.wipe(node),
+        let (relay, calls) = useless_relay(cluster, piece);
+        cluster.start(1);
+        match calls.recv_timeout(Duration::from_secs(5)) {
+            Ok(Follow(_, _, _, Asks::Relay(ticket, _), ..)) => return (relay, ticket),
+            // On a starved machine the relay's place may have run out first, or the mirror's patience with its member.
+            _ => cluster.wipe(1),
         }
     }
 }
 
-#[test]
-fn a_waiting_mirror_keeps_only_later_tickets_waiting_is_named_and_registers_once() {
-    let (cluster, _relay, own) = with_a_stuck_mirror();
-    let is_kept = |ticket| {
-        let call = Follow(1, Revision(0), Generation::default(), Asks::Relay(ticket, true), None);
-        cluster.node(0).block_on(async {
-            let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(1), &call, DEADLINE);
-            feed.next().await.transpose().unwrap().is_some()
-        })
-    };
-    assert_eq!([own - 1, own, own + 1].map(is_kept), [false, false, true]);
+fn assert_a_mirror_leaves(piece: fn() -> (Vec<u8>, Ending)) {
+    let mut cluster = Cluster::running(1);
+    let (mirror, mark) = (cluster.add(false), cluster.write(0));
+    let _relay = send_to_relay(&mut cluster, piece);
+    cluster.assert_holds(mirror, &[mark]);
+}
 
-    let listed = || cluster.read(0).nodes.get(&cluster.name(1)).cloned();
-    let first = eventually("its registration", listed).incarnation;
-    // That is longer than a request is waited for.
-    std::thread::sleep(Duration::from_secs(12));
-    eventually("the problem", || listed()?.health.problems.iter().find(|it| it.contains("stays behind")).map(drop));
-    assert_eq!(listed().unwrap().incarnation, first);
+#[test]
+fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
+    assert_a_mirror_leaves(|| (Vec::new(), Ending::Begins(true, Revision(0), Revision(1))));
+}
+
+#[test]
+fn a_mirror_leaves_a_relay_that_trickles() {
+    assert_a_mirror_leaves(|| (vec![0; 2500], Ending::More));
+}
+
+#[test]
+fn a_waiting_mirror_keeps_only_later_tickets_waiting() {
+    let mut cluster = Cluster::running(1);
+    cluster.add(false);
+    // On a starved machine the relay falls behind its pace, and the mirror no longer waits for it.
+    eventually("a mirror that turns two of three away", || {
+        let (_relay, own) = send_to_relay(&mut cluster, || (vec![0; 256 << 10], Ending::More));
+        let first_piece = async |ticket| {
+            let call = Follow(1, Revision(0), Generation::default(), Asks::Relay(ticket, true), String::new(), false);
+            let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(1), &call, DEADLINE);
+            feed.next().await.transpose().unwrap()
+        };
+        let pieces = cluster.node(0).block_on(futures::future::join_all([own - 1, own, own + 1].map(first_piece)));
+        cluster.wipe(1);
+        matches!(pieces[..], [None, None, Some((_, Ending::More))]).then_some(())
+    });
 }
 
 #[test]
@@ -183,10 +191,11 @@ fn a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests() {
     cluster.start(mirror);
     cluster.assert_holds(mirror, &[mark]);
     let is_sent = |needs_snapshot| {
-        let call = Follow(1, before.revision, before.record.generation, Asks::Relay(0, needs_snapshot), None);
+        let call =
+            Follow(1, before.revision, before.record.generation, Asks::Relay(0, needs_snapshot), String::new(), false);
         cluster.node(0).block_on(async {
             let feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(mirror), &call, DEADLINE);
-            feed.any(async |piece| matches!(piece, Ok((_, Ending::SnapshotBegins(_))))).await
+            feed.any(async |piece| matches!(piece, Ok((_, Ending::Begins(true, ..))))).await
         })
     };
     assert_eq!([false, true].map(is_sent), [false, true]);

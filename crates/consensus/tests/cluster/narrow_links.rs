@@ -3,7 +3,8 @@
 use crate::replication::import_of;
 use crate::rig::{Cluster, eventually};
 use ledger::Ledger;
-use std::{io, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, tcp::ReadHalf, tcp::WriteHalf};
 use tokio::runtime::Runtime;
@@ -11,37 +12,52 @@ use tokio::runtime::Runtime;
 /// So a connection carries 250 kB/s each way.
 const BYTE_TIME: Duration = Duration::from_micros(4);
 
-async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
-    let mut buffer = vec![0; 16 << 10];
+/// What else may be wrong with the way to a member.
+#[derive(Default)]
+struct Link {
+    /// No connection gets more than 100 kB through in either direction, so only short messages pass.
+    is_choked: AtomicBool,
+    /// Each connection stands still for 2 s after each megabyte.
+    has_outages: AtomicBool,
+}
+
+async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &Link) -> io::Result<()> {
+    let (mut buffer, mut total, mut choked) = (vec![0; 16 << 10], 0, 0);
     while let bytes @ 1.. = from.read(&mut buffer).await? {
-        tokio::time::sleep(BYTE_TIME * bytes as u32).await;
+        let is_out = link.has_outages.load(Ordering::Relaxed) && (total + bytes) >> 20 > total >> 20;
+        tokio::time::sleep(BYTE_TIME * bytes as u32 + Duration::from_secs(2) * u32::from(is_out)).await;
+        (total, choked) = (total + bytes, if link.is_choked.load(Ordering::Relaxed) { choked + bytes } else { 0 });
+        while choked > 100_000 && link.is_choked.load(Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         to.write_all(&buffer[..bytes]).await?;
     }
     Err(io::ErrorKind::UnexpectedEof.into())
 }
 
-async fn relay(mut caller: TcpStream, place: String) -> io::Result<()> {
+async fn relay(mut caller: TcpStream, place: String, link: Arc<Link>) -> io::Result<()> {
     let mut callee = TcpStream::connect(place).await?;
     caller.set_nodelay(true).and(callee.set_nodelay(true))?;
     let (caller, callee) = (caller.split(), callee.split());
-    tokio::try_join!(trickle(caller.0, callee.1), trickle(callee.0, caller.1)).map(drop)
+    tokio::try_join!(trickle(caller.0, callee.1, &link), trickle(callee.0, caller.1, &link)).map(drop)
 }
 
 /// Members that are reached only through relays, which end with the runtime.
-fn narrow(members: usize) -> (Cluster, Runtime) {
+fn narrow(members: usize) -> (Cluster, Runtime, Vec<Arc<Link>>) {
     let (mut cluster, runtime) = (Cluster::init(members), Runtime::new().unwrap());
-    for n in 0..members {
+    let links = Vec::from_iter((0..members).map(|_| Arc::<Link>::default()));
+    for (n, link) in links.iter().cloned().enumerate() {
         let (place, (listener, address)) = (cluster.address(n), runtime.block_on(net::testing::listener()));
         cluster.advertise(n, address);
         runtime.spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                tokio::spawn(relay(caller, place.clone()));
+                tokio::spawn(relay(caller, place.clone(), link.clone()));
             }
         });
     }
     cluster.start_all(0..members);
     (0..members).for_each(|n| cluster.await_own_vote(n));
-    (cluster, runtime)
+    (cluster, runtime, links)
 }
 
 fn has_import(cluster: &Cluster, n: usize) -> Option<()> {
@@ -64,10 +80,11 @@ fn import(cluster: &Cluster, n: usize, wallets: u64) {
 
 #[test]
 fn voters_behind_narrow_links_get_a_large_entry_and_a_large_snapshot() {
-    let (mut cluster, _relays) = narrow(3);
+    let (mut cluster, _relays, _) = narrow(3);
     import(&cluster, cluster.leader(), 50_000);
     cluster.kill_all();
-    // A generation begins with a snapshot, which only its founder has.
+    // An empty member is sent the generation's first snapshot whole.
+    (1..3).for_each(|n| cluster.wipe(n));
     cluster.start_all(0..3);
     (0..3).for_each(|n| cluster.await_own_vote(n));
     assert!((0..3).all(|n| has_import(&cluster, n).is_some()));
@@ -75,10 +92,53 @@ fn voters_behind_narrow_links_get_a_large_entry_and_a_large_snapshot() {
 
 #[test]
 fn a_mirror_behind_a_narrow_link_sends_and_gets_a_large_request() {
-    let (mut cluster, _relays) = narrow(1);
+    let (mut cluster, _relays, _) = narrow(1);
     let mirror = cluster.add(false);
     cluster.start(mirror);
     cluster.await_registered();
     import(&cluster, mirror, 160_000);
     eventually("the mirror to have it", || has_import(&cluster, mirror));
+}
+
+/// A member that sends a whole state to a new mirror, node 1. That has not started.
+fn with_a_state_of(wallets: u64) -> (Cluster, Runtime, Arc<Link>) {
+    let (mut cluster, relays, mut links) = narrow(1);
+    import(&cluster, 0, wallets);
+    cluster.add(false);
+    (cluster, relays, links.remove(0))
+}
+
+#[test]
+fn a_mirror_gets_a_snapshot_that_takes_longer_than_the_time_between_outages() {
+    let (mut cluster, _relays, link) = with_a_state_of(110_000);
+    link.has_outages.store(true, Ordering::Relaxed);
+    cluster.start(1);
+    eventually("the mirror to have it", || has_import(&cluster, 1));
+}
+
+#[test]
+fn a_mirror_that_gets_no_state_is_named_and_registers_once() {
+    let (mut cluster, _relays, link) = with_a_state_of(20_000);
+    link.is_choked.store(true, Ordering::Relaxed);
+    cluster.start(1);
+    let listed = |cluster: &Cluster| cluster.read(0).nodes.get(&cluster.name(1)).cloned();
+    let first = eventually("its registration", || listed(&cluster)).incarnation;
+    // That is longer than a request is waited for.
+    std::thread::sleep(Duration::from_secs(12));
+    let is_named = || listed(&cluster)?.health.problems.iter().find(|it| it.contains("stays behind")).map(drop);
+    eventually("the problem", is_named);
+    assert_eq!(listed(&cluster).unwrap().incarnation, first);
+}
+
+#[test]
+fn mirrors_leave_a_member_that_hears_its_leader_and_is_behind() {
+    let (mut cluster, _relays, links) = narrow(3);
+    let mirrors = Vec::from_iter((0..6).map(|_| cluster.add(false)));
+    cluster.start_all(mirrors.iter().copied());
+    cluster.await_registered();
+    let leader = cluster.leader();
+    links[(leader + 1) % 3].is_choked.store(true, Ordering::Relaxed);
+    import(&cluster, leader, 10_000);
+    // Nobody reads through them.
+    mirrors.iter().for_each(|&n| eventually("each mirror to have it", || has_import(&cluster, n)));
 }
