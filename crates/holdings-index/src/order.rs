@@ -1,10 +1,13 @@
 //! What a question or a job wants of some definitions' postings.
 
+use crate::definition::Definition;
+use crate::overdrafts::Watch;
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
 use corvid::{Address, Height, Span};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// How much a caller needs to know of the blocks within a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +49,7 @@ pub struct Extent {
 }
 
 /// Which of an extent's postings a question needs. It may always be given the others too.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Focus {
     /// None that takes effect later. It is not below the span's last block.
     pub until: Height,
@@ -60,6 +63,8 @@ pub struct Focus {
     pub kinds: Kinds,
     /// A direct sum of more bytes of legs may fail with [`Limit`](crate::HoldingsError::Limit), for a caller that can ask for fewer tokens.
     pub most_bytes: u64,
+    /// It is told what the same reads show of wallets below zero.
+    pub watch: Option<Arc<Watch>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -92,6 +97,12 @@ impl Focus {
             between: [Address::ZERO, Address::repeat_byte(0xff)],
             kinds: Kinds::ALL,
             most_bytes: u64::MAX,
+            watch: None,
         }
+    }
+
+    /// Its watch, if that concerns these postings.
+    pub(crate) fn watch_of(&self, definition: &Definition, family: accounts::Family) -> Option<&Arc<Watch>> {
+        self.watch.as_ref().filter(|it| family == accounts::Family::Balances && it.has(definition))
     }
 }

@@ -8,6 +8,7 @@
 use crate::definition::{Definition, Key};
 use crate::direct::{Direct, Room};
 use crate::order::{Detail, Extent, Focus};
+use crate::overdrafts::{Listed, Seen, Watch};
 use crate::section::{self, Excerpt};
 use crate::{HoldingsError, cpu, sums};
 use accounts::{Family, TokenRange, patience::Patience};
@@ -44,7 +45,9 @@ const STAKES_AHEAD: usize = 2;
 /// If one wallet has more stakes between a piece's blocks and its bound, the piece sums what they carry, and serves only that period.
 const MANY_STAKES: usize = 8;
 
-type Outcome = future::Shared<BoxFuture<'static, Result<Vec<Excerpt>, HoldingsError>>>;
+type Outcome = future::Shared<BoxFuture<'static, Result<Made, HoldingsError>>>;
+
+type Made = (Vec<Excerpt>, Vec<Arc<Seen>>);
 
 /// The postings of all tokens from some blocks.
 struct Piece {
@@ -53,6 +56,8 @@ struct Piece {
     until: Height,
     period_start: Option<Height>,
     branch: Option<FileId>,
+    /// The rules by which its wallets were watched.
+    listed: Listed,
     outcome: Outcome,
     wanted: Arc<Wanted>,
 }
@@ -63,7 +68,10 @@ type Wanted = Mutex<Instant>;
 impl Piece {
     /// `None` until it has been made.
     fn bytes(&self) -> Option<usize> {
-        Some(self.outcome.peek()?.iter().flatten().map(|excerpt| excerpt.section.len()).sum())
+        let of = |(excerpts, seen): &Made| {
+            excerpts.iter().map(|it| it.section.len()).chain(seen.iter().map(|it| it.bytes())).sum()
+        };
+        Some(self.outcome.peek()?.as_ref().map_or(0, of))
     }
 
     /// Where it ends, and what a question keeps while it waits.
@@ -84,6 +92,11 @@ impl Piece {
                 None => self.until >= focus.until,
             }
             && self.branch.is_none_or(|it| view.log.segment_at(span.last()).is_some_and(|last| last.events == it))
+            && focus
+                .watch
+                .as_ref()
+                .filter(|_| extent.family == Family::Balances)
+                .is_none_or(|it| it.is_served_by(&self.listed))
     }
 }
 
@@ -123,7 +136,9 @@ impl Shared {
             }
             try_join_all(outcomes).await
         };
-        let all = patience.within(all).await??.concat();
+        let (all, seen): (Vec<_>, Vec<_>) = patience.within(all).await??.into_iter().unzip();
+        focus.watch_of(definition, extent.family).inspect(|it| it.note_seen(definition, &seen.concat()));
+        let all = all.concat();
         let bytes = all.iter().map(|it| it.section.len()).sum::<usize>() / extent.tokens.in_whole();
         let cut = move |it: Excerpt| Ok(Excerpt { section: section::cut(it.section, extent.tokens)?, ..it });
         cpu::compute(bytes, extent.tokens, move || all.into_iter().map(cut).collect()).await
@@ -173,6 +188,10 @@ impl Shared {
         let period_start = asked.period_start.filter(|_| has_many_stakes(definition, span.end, asked.until));
         let until = if period_start.is_some() { asked.until } else { reach(definition, asked.until) };
 
+        let of_list = || Arc::new(view.tokens.rules(view.tokens.version).collect());
+        let listed: Listed = asked.watch.as_ref().map_or_else(of_list, |it| it.listed.clone());
+        let watch = Watch::new(listed.clone(), [definition.key]);
+
         let (this, view, definitions) = (self.clone(), view.clone(), [definition.clone()]);
         let (wanted, (sender, outcome)) = (Arc::new(Mutex::new(Instant::now())), oneshot::channel());
         let outcome =
@@ -180,10 +199,12 @@ impl Shared {
         let outcome = outcome.boxed().shared();
         let (unwanted, known) = (until_unwanted(wanted.clone()), outcome.clone());
         drop(admission::outlive(permit, async move {
-            let (accounts, focus) = (&*this.accounts, &Focus { period_start, ..Focus::until(until) });
+            let (accounts, focus) =
+                (&*this.accounts, &Focus { period_start, watch: Some(watch.clone()), ..Focus::until(until) });
+            let seen = || watch.take(&definitions[0]).expect("it is watched").seen;
             let direct = Direct { accounts, view: &view, definitions: &definitions, extent, focus, room: this.room };
             let excerpts = tokio::select! {
-                all = direct.excerpts() => all.map(|mut all| all.remove(0)),
+                all = direct.excerpts() => all.map(|mut all| (all.remove(0), seen())),
                 () = unwanted => Err(HoldingsError::NotReady("the answer".into())),
             };
             sender.send(excerpts).ok();
@@ -191,7 +212,7 @@ impl Shared {
             known.await.ok();
             this.make_room();
         }));
-        Piece { key, extent, until, period_start, branch, outcome, wanted }
+        Piece { key, extent, until, period_start, branch, listed, outcome, wanted }
     }
 
     /// Drops those that failed, and those that were used longest ago.

@@ -1,8 +1,9 @@
 //! Balances and statements, whole, in pages, or a shard of tokens at a time.
 
+use crate::overdrafts::Watching;
 use crate::sheet::{Rows, Sheet};
 use crate::tokens::Tokens;
-use crate::totals::{self, Page, Wanted};
+use crate::totals::{self, Page, Row, Wanted};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings};
 use accounts::token_range::{FINEST, finest_of};
@@ -16,6 +17,7 @@ use holdings_index::cpu::compute;
 use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::order::{Detail, Kinds};
+use holdings_index::overdrafts::Scope;
 use holdings_index::section::{self, Excerpt, Malformed};
 use std::sync::{Arc, LazyLock};
 
@@ -51,7 +53,8 @@ pub(crate) struct Asked {
     /// More than one only if it holds very many tokens.
     pub shards: Vec<TokenRange>,
     /// About how much it holds, if that is known before its legs are read.
-    bytes: Option<usize>,
+    pub bytes: Option<usize>,
+    pub watching: Option<Watching>,
 }
 
 impl Holdings {
@@ -93,9 +96,10 @@ impl Holdings {
         subject: &Subject,
         asset: Asset,
     ) -> Result<Balances, HoldingsError> {
-        let asked = self.asked(as_of, subject).await?;
-        let (page, overdrafts) = futures::try_join!(asked.balance(asset), asked.overdrafts(None))?;
-        let Page { rows: holdings, warnings, .. } = page.with_overdrawn(overdrafts.of(asset));
+        let asked = self.asked(as_of, subject).await?.watched(None)?;
+        let page = asked.balance(asset).await?;
+        let overdrafts = asked.overdrafts_in(Scope::of(TokenRange::ALL, Some(asset))).await?;
+        let Page { rows: holdings, warnings, .. } = page.with_overdrawn(overdrafts.into_iter());
         Ok(Balances { holdings, warnings })
     }
 
@@ -112,9 +116,7 @@ impl Holdings {
         let block = as_of.block;
         let page = asked
             .page((from, limit), block + 1, move |of, excerpts, wanted| totals::balances(of, excerpts, block, wanted));
-        let (page, overdrafts) = futures::try_join!(page, asked.overdrafts(None))?;
-        let overdrawn = overdrafts.from(from).filter(|asset| all.has_items || asset.token_id.is_none());
-        let Page { rows: holdings, warnings, next } = page.with_overdrawn(overdrawn);
+        let Page { rows: holdings, warnings, next } = page.await?;
         Ok(BalancesPage { holdings, warnings, next: cursor.going_on_at(next) })
     }
 
@@ -176,7 +178,7 @@ impl Holdings {
         let as_of = AsOf { view, ..as_of.clone() };
         let size = self.gatherer.shards(&as_of.view, &definition, all.has_items).boxed().await;
         let (shards, bytes) = size.map_or((vec![all], None), |(shards, bytes)| (shards, Some(bytes)));
-        Ok(Asked { service: self.clone(), as_of, definition, shards, bytes })
+        Ok(Asked { service: self.clone(), as_of, definition, shards, bytes, watching: None })
     }
 }
 
@@ -190,7 +192,9 @@ impl Asked {
     }
 
     pub fn order(&self, shard: TokenRange, span: Span, detail: Detail) -> Order {
-        self.as_of.order(vec![self.definition.clone()], shard, span, detail)
+        let mut order = self.as_of.order(vec![self.definition.clone()], shard, span, detail);
+        order.focus.watch = self.watching.as_ref().and_then(|it| it.watch.clone());
+        order
     }
 
     /// That of the balances before block `end`, and of what is yet to take effect by the bound.
@@ -199,7 +203,7 @@ impl Asked {
     }
 
     /// The same for a statement from `from_block` on, which needs only the sums of what wallets bring and take in its period.
-    fn opening(&self, shard: TokenRange, from_block: Height) -> Order {
+    pub fn opening(&self, shard: TokenRange, from_block: Height) -> Order {
         let mut order = self.below(shard, from_block);
         order.focus.period_start = Some(from_block);
         order
@@ -273,17 +277,14 @@ impl Asked {
         wanted: Wanted,
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
     ) -> Result<T, HoldingsError> {
-        let block = self.as_of.block;
-        let sums = self.gather_through(self.opening(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
-        let (excerpts, tokens, overdrafts) =
-            futures::try_join!(sums, self.service.tokens(&self.as_of), self.overdrafts(Some(from_block)))?;
+        let (block, asked) = (self.as_of.block, self.watched(Some(from_block))?);
+        let sums = asked.gather_through(asked.opening(shard, from_block).narrowed_to(wanted.tokens()), Detail::Sums);
+        let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
+        let overdrafts = asked.overdrafts_in(Scope::of(shard, wanted.only)).await?;
         let subject = self.definition.clone();
         let part = move |excerpts: &[Excerpt]| {
             let page = totals::roll_forward((&tokens, &subject), excerpts, (from_block, block), wanted)?;
-            Ok(render(match wanted.only {
-                Some(only) => page.with_overdrawn(overdrafts.of(only)),
-                None => page.with_overdrawn(overdrafts.within(shard)),
-            }))
+            Ok(render(page.with_overdrawn(overdrafts.iter().copied())))
         };
         Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }
@@ -314,7 +315,20 @@ impl Asked {
 
     /// Up to `limit` rows from the asset `first` on, which `make` makes of [`Self::first_tokens`]. It reads the ranges of tokens
     /// that it reaches, and no others.
-    pub async fn page<T: Send + 'static>(
+    pub async fn page<T: Row + Send + 'static>(
+        &self,
+        (first, limit): (Asset, usize),
+        from_block: Height,
+        make: impl Fn((&Tokens, &Definition), &[Excerpt], Wanted) -> Result<Page<T>, Malformed> + Copy + Send + 'static,
+    ) -> Result<Page<T>, HoldingsError> {
+        let asked = self.watched(Some(from_block))?;
+        let page = asked.rows_from((first, limit), from_block, make).await?;
+        let tokens = TokenRange { has_items: self.shards[0].has_items, ..TokenRange::ALL };
+        let overdrafts = asked.overdrafts_in(Scope { tokens, first, end: page.next, only: None }).await?;
+        Ok(page.with_overdrawn(overdrafts.into_iter()))
+    }
+
+    async fn rows_from<T: Send + 'static>(
         &self,
         (mut first, limit): (Asset, usize),
         from_block: Height,

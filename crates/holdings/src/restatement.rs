@@ -150,7 +150,8 @@ fn restated(
     let corrected = was.zip(now).filter(|(was, now)| was != now);
     let row = |&(figure, of): &Figure| {
         let [closed, restated] = [before, after].map(|line| line.map_or(Amount::ZERO, of));
-        let is_hidden = || BALANCES.contains(&figure) && overdrafts.iter().any(|it| it.has(Asset { token, token_id }));
+        let is_hidden =
+            || BALANCES.contains(&figure) && overdrafts.iter().any(|it| it.contains(&Asset { token, token_id }));
         let is_shown = [before, after].into_iter().flatten().any(|line| line.label.negative && of(line).is_negative());
         (closed != restated || (corrected.is_some() && closed != Amount::ZERO)).then(|| {
             let (subject, symbol, decimals) = (subject.clone(), label.symbol.clone(), label.decimals);

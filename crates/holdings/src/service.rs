@@ -2,7 +2,6 @@
 
 use crate::greeting::{self, Greeting};
 use crate::movements::Kept;
-use crate::overdrafts::Traced;
 use crate::pick::Pick;
 use crate::sheet::Sheet;
 use crate::sheets::Sheets;
@@ -57,7 +56,6 @@ pub struct Holdings {
     pub(crate) gatherer: Gatherer,
     pub(crate) sheets: Sheets,
     pub(crate) running: Kept,
-    pub(crate) traced: Traced,
     pub(crate) whole_bytes: usize,
     pub(crate) unsharded_bytes: u64,
 }
@@ -79,9 +77,8 @@ impl Holdings {
             remote: remote.clone(),
             locator,
             gatherer: Gatherer::new(accounts, sums, config.cache_bytes / 3, config.limits),
-            sheets: cache(config.cache_bytes / 4, |_, sheet: &Sheet| sheet.bytes()),
+            sheets: cache(config.cache_bytes / 3, |_, sheet: &Sheet| sheet.bytes()),
             running: Kept::new(config.cache_bytes / 3),
-            traced: Traced::new(config.cache_bytes / 12, config.limits.shared_stakes),
             whole_bytes: config.whole_bytes,
             unsharded_bytes: config.unsharded_bytes,
         });

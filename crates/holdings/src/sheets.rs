@@ -1,5 +1,6 @@
 //! Makes sheets, and remembers those of certified blocks.
 
+use crate::overdrafts::{Overdrafts, Watching};
 use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{AsOf, Holdings, HoldingsError};
@@ -9,6 +10,7 @@ use futures::future::try_join_all;
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Key};
 use holdings_index::order::{Detail, Kinds};
+use holdings_index::overdrafts::Scope;
 use ledger::{DecoderVersion, IndexGeneration, TokensVersion};
 use std::sync::Arc;
 use store::Cache;
@@ -36,17 +38,18 @@ impl Holdings {
         }
         let mut order = as_of.order(definitions.to_vec(), shard, Span::new(0, block + 1), Detail::Net);
         (order.focus.kinds, order.focus.most_bytes) = (kinds, most_bytes);
-        let with_balances = definitions.iter().filter(|_| kinds.transfers);
-        let overdrafts = try_join_all(with_balances.map(|it| self.overdrafts(as_of, it, None)).collect::<Vec<_>>());
-        let (excerpts, overdrafts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), overdrafts, tokens)?;
+        let watching = Watching::new(as_of, if kinds.transfers { definitions } else { &[] }, None)?;
+        order.focus.watch.clone_from(&watching.watch);
+        let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
+        let overdrafts = definitions.iter().map(|it| watching.overdrafts((self, as_of), it, Scope::of(shard, None)));
+        let overdrafts = try_join_all(overdrafts.collect::<Vec<_>>()).await?;
         assert_eq!(tokens.block, block, "a sheet has the marks of the block that it is kept under");
         let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());
         let make = move || {
-            let sheet = |(nth, (definition, excerpts)): (usize, (&Arc<Definition>, Vec<_>))| {
-                let overdrawn = overdrafts.get(nth).into_iter().flat_map(|it| it.within(shard));
-                Sheet::new(&known, &excerpts, block, !definition.has_zero_address(block, block), overdrawn)
+            let sheet = |((definition, excerpts), overdrawn): ((&Arc<Definition>, Vec<_>), Overdrafts)| {
+                Sheet::new(&known, &excerpts, block, !definition.has_zero_address(block, block), overdrawn.into_iter())
             };
-            order.definitions.iter().zip(excerpts).enumerate().map(sheet).collect()
+            order.definitions.iter().zip(excerpts).zip(overdrafts).map(sheet).collect()
         };
         let sheets: Result<Vec<Sheet>, _> = compute(bytes, shard, make).await;
         let sheets = sheets?;

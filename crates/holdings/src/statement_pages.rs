@@ -21,8 +21,7 @@ impl Holdings {
         let page = asked.page((from, limit), from_block, move |of, excerpts, wanted| {
             totals::roll_forward(of, excerpts, blocks, wanted)
         });
-        let (page, overdrafts) = futures::try_join!(page, asked.overdrafts(Some(from_block)))?;
-        let Page { rows: lines, warnings, next } = page.with_overdrawn(overdrafts.from(from));
+        let Page { rows: lines, warnings, next } = page.await?;
         Ok(StatementPage { statement: Statement { from_block, lines, warnings }, next: cursor.going_on_at(next) })
     }
 

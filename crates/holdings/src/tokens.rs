@@ -5,6 +5,7 @@ use accounts::emitters::{Emitted, Sign};
 use corvid::token::Form;
 use corvid::{Address, Asset, B256, Height, Network};
 use foldhash::HashMap;
+use holdings_index::overdrafts::Listed;
 use holdings_index::posting::{ItemPosting, Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
@@ -14,8 +15,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// How many pairs of a token list and a decoder have their rules kept.
 const REMEMBERED_VERSIONS: usize = 8;
-
-type Listed = Arc<HashMap<Address, TokenRule>>;
 
 /// The rules other than the standard one, in one version of the list and one of the decoder.
 #[derive(Clone, PartialEq, Eq)]
@@ -94,6 +93,10 @@ impl Rules {
 
     pub fn counts_items(&self) -> bool {
         self.counts_items
+    }
+
+    pub(crate) fn listed(&self) -> Listed {
+        self.listed.clone()
     }
 
     /// By address.

@@ -123,7 +123,7 @@ impl Holdings {
             };
             let compared = async move {
                 let (held, definition) = (self.holdings(as_of, subject).await?, self.definition(as_of, subject).await?);
-                let overdrafts = self.overdrafts(as_of, &definition, Some(terms.from_block)).await?;
+                let overdrafts = self.asked_of(as_of, definition).await?.overdrafts(Some(terms.from_block)).await?;
                 let rows = legs.len() + question.entries[&fund].len();
                 let work = move || {
                     let mut closing =
@@ -140,7 +140,7 @@ impl Holdings {
                             symbol: label.symbol,
                             decimals: label.decimals,
                             closing: unbounded(closing.unwrap_or_default()),
-                            is_overdrawn: wallet.is_none() && overdrafts.has(asset),
+                            is_overdrawn: wallet.is_none() && overdrafts.contains(&asset),
                         }
                     };
                     let owns = &|wallet| wallets::owns(&holds, &question.terms, wallet);

@@ -9,6 +9,8 @@ mod repeats;
 mod threads;
 mod translate;
 
+pub(crate) use translate::GROWTH;
+
 use crate::HoldingsError;
 use crate::cpu;
 use crate::definition::{Definition, end_of};
@@ -274,12 +276,12 @@ impl Direct<'_> {
         terms: Terms,
         earlier: Vec<Vec<Excerpt>>,
     ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
-        if window.slices.is_empty() {
+        if window.slices.is_empty() && terms.focus.watch.is_none() {
             return Ok(earlier);
         }
         let (definitions, threads) = (self.definitions.to_vec(), runtime::cores());
         let (made, awaited) = (earlier.iter().flatten().map(|it| it.section.len()).sum(), Arc::new(()));
-        let (bytes, charge) = (window.bytes * translate::GROWTH + made, Charge::new(&awaited, made));
+        let (bytes, charge) = (window.bytes * GROWTH + made, Charge::new(&awaited, made));
         let work = move || {
             window.slices.sort_by_key(|it| it.0);
             let add = |(definition, earlier): (&Arc<Definition>, _)| {

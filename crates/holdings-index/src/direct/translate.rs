@@ -10,18 +10,23 @@ use super::threads::share;
 use super::{Terms, Window};
 use crate::definition::{Definition, end_of};
 use crate::order::{Detail, Extent, Kinds};
+use crate::overdrafts::{self, Changes, Kept, Listed, Seen, Tally, rule_of};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed};
 use crate::{Amount, HoldingsError};
 use accounts::{Family, Leg, Role, TokenRange, Total, Visitor};
 use bytes::Bytes;
-use corvid::{Address, Height, Position, U256, token::Form};
+use corvid::{Address, Asset, Height, Position, U256, token::Form};
 use foldhash::HashMap;
 use itertools::Itertools;
-use ledger::Ownership;
+use ledger::{Ownership, TokenRule};
+use std::sync::Arc;
 
 /// A byte of stored legs is about as much work as so many of a section.
 pub const GROWTH: usize = 4;
+
+/// A watched window with no more is kept, so that wallets which may be below zero are judged with no second read.
+const KEPT_BYTES: usize = 1 << 20;
 
 /// One wallet's stakes, and the place of one of its slices.
 type Task<'a> = (&'a [Ownership], usize);
@@ -39,6 +44,9 @@ pub fn add(
     let most_threads = (bytes / terms.room.bytes_per_thread).clamp(1, most_threads);
     let (threads, has_several) =
         (most_threads.min(tasks.len().max(1)), !tasks.iter().map(|it| it.0[0].wallet).all_equal());
+    if let Some(watch) = terms.focus.watch_of(definition, terms.extent.family) {
+        watch.note_seen(definition, &[Arc::new(seen(&tasks, window, &watch.listed, threads)?)]);
+    }
     let internal = if has_several { internal(&tasks, window, terms, threads)? } else { Internal::default() };
     let drafted = share(threads, tasks.iter(), |tasks| {
         let (drafts, named) =
@@ -85,6 +93,30 @@ fn tasks<'a>(definition: &'a Definition, window: &Window, terms: &Terms) -> Vec<
         );
     }
     tasks
+}
+
+fn seen(tasks: &[Task<'_>], window: &Window, listed: &Listed, threads: usize) -> Result<Seen, HoldingsError> {
+    let span = window.want.span;
+    let is_wanted =
+        |asset: &Asset, tally| tally != Tally::Transfers || rule_of(listed, &asset.token) == TokenRule::NonFungible;
+    let found = share(threads, tasks.chunk_by(|a, b| a.0[0].wallet == b.0[0].wallet), |wallets| {
+        let (mut changes, mut dips, mut summed) = (Changes::default(), Vec::new(), Vec::new());
+        for own in wallets {
+            let visit = |changes: &mut Changes| own.iter().try_for_each(|&(_, nth)| window.visit(nth, changes));
+            let (wallet, has_blocks) = (own[0].0[0].wallet, changes.read((span.start, true), visit)?);
+            summed.extend((!has_blocks).then_some(wallet));
+            overdrafts::find(wallet, &changes, is_wanted, &mut dips);
+        }
+        Ok::<_, HoldingsError>((dips, summed))
+    });
+    let (dips, summed): (Vec<_>, Vec<_>) = found.into_iter().try_collect()?;
+    let longest = window.contracts.iter().max_by_key(|it| it.len()).filter(|_| window.bytes <= KEPT_BYTES);
+    let kept = longest.map(|contracts| Kept {
+        slices: tasks.iter().map(|&(stakes, nth)| (stakes[0].wallet, window.slices[nth].2.clone())).collect(),
+        want: window.want.clone(),
+        contracts: contracts.clone(),
+    });
+    Ok(Seen { span, dips: dips.into_iter().kmerge().collect(), summed: summed.concat(), kept })
 }
 
 /// None, unless internal transfers are told from others.

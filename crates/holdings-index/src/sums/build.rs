@@ -3,12 +3,15 @@
 //! To find a few thousand wallets in a run costs nearly as much as to find all. So a job reads as many as the node can hold, and
 //! only then shares out the work among its cores.
 
+mod suspects;
+
 use super::job::{JobError, LARGE_JOBS, Outcome, SMALL_JOBS, checked_file};
 use super::legs::{LEG_BYTES, Legs, Load, MOST_READS_AT_ONCE, READS_AT_ONCE, events_in};
 use super::sizing::FILE_GROWTH;
 use super::{Config, Sums, divide, postings};
 use crate::HoldingsError;
 use crate::definition::Definition;
+use crate::overdrafts::{Dip, Index};
 use admission::Permit;
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -186,7 +189,9 @@ impl Sums {
         grant: &Grant,
     ) -> Result<Vec<(Vec<Piece>, File)>, JobError> {
         let (most, leaf_legs, cores) = (self.config.file_bytes, self.config.leaf_legs, self.config.threads);
-        let work = Arc::new(Work { view: view.clone(), pieces, owners, legs, leaf_legs });
+        let (legs, index) = (Arc::new(legs), Index { accounts: &self.accounts, view, is_for_job: true, seen: &[] });
+        let suspects = suspects::of_job(index, &legs, &self.config).await?;
+        let work = Arc::new(Work { view: view.clone(), pieces, owners, legs, suspects, leaf_legs });
         let (whole, config) = (work.clone(), self.config.clone());
         let files = blocking(move || whole.files(&config)).await;
         let threads = &Semaphore::new(cores);
@@ -214,7 +219,8 @@ struct Work {
     view: View,
     pieces: Vec<Piece>,
     owners: Owners,
-    legs: Legs,
+    legs: Arc<Legs>,
+    suspects: Vec<Dip>,
     leaf_legs: usize,
 }
 
@@ -234,7 +240,12 @@ impl Work {
         let contracts = &self.view.contracts;
         let tree = |&piece: &Piece| {
             let (definition, member) = &self.owners[self.pieces.partition_point(|it| it.0 < piece.0)];
-            let made = postings::tree((definition, &member.apart), (&self.legs, piece.1), self.leaf_legs, contracts);
+            let made = postings::tree(
+                (definition, &member.apart),
+                (&self.legs, &self.suspects, piece.1),
+                self.leaf_legs,
+                contracts,
+            );
             made.map(|(tree, due)| (piece, tree, due))
         };
         checked_file(pieces.iter().map(tree).try_collect().map_err(HoldingsError::from)?, contracts)

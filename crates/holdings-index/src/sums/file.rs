@@ -10,7 +10,7 @@ use ledger::{Contracts, ContractsVersion};
 use std::ops::Range;
 
 /// The last byte is the format's version. It also rises with [`corvid::token::HARMLESS_VERSION`].
-const MAGIC: [u8; 4] = *b"LPS\x01";
+const MAGIC: [u8; 4] = *b"LPS\x02";
 
 /// That, the number of trees, and the version of the contract dictionary.
 const HEADER_BYTES: usize = 4 + 4 + 4 + 32;

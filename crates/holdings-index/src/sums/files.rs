@@ -32,6 +32,13 @@ const READS_AT_ONCE: usize = 32;
 /// How long a holder waits to learn of the contracts that a file names.
 const CATCH_UP: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy)]
+pub enum Content {
+    Postings,
+    /// One of their two sections. Those from before an extent come too, since each stands only at its first block.
+    Suspects(usize),
+}
+
 pub struct Files {
     remote: Remote,
     pub store: Arc<dyn Store>,
@@ -94,6 +101,7 @@ impl Files {
         piece: Piece,
         extent: Extent,
         (only, [first, last]): (Option<Vec<Address>>, [Address; 2]),
+        content: Content,
     ) -> Result<Vec<Excerpt>, HoldingsError> {
         let Some((start, header)) = self.header(file, piece).await? else { return Ok(Vec::new()) };
         let (directory, tokens) = (&self.directory(file).await?, extent.tokens);
@@ -103,10 +111,16 @@ impl Files {
                 sources,
             ))
         };
-        let mut reads = Vec::new();
-        for (node, sources) in header.shape.cover(extent.span, extent.detail) {
-            let filled = header.sections(node, tokens.has_items).filter(|range| !range.is_empty());
-            reads.extend(filled.map(|range| read(range, sources).boxed()));
+        let ranges = match content {
+            Content::Postings => {
+                let of = |(node, sources)| header.sections(node, tokens.has_items).map(move |range| (range, sources));
+                header.shape.cover(extent.span, extent.detail).into_iter().flat_map(of).collect_vec()
+            }
+            Content::Suspects(nth) => vec![(header.suspects()[nth].clone(), Span::new(piece.1.start, extent.span.end))],
+        };
+        let reads = ranges.into_iter().filter(|it| !it.0.is_empty()).map(|it| read(it.0, it.1).boxed()).collect_vec();
+        if reads.is_empty() {
+            return Ok(Vec::new());
         }
         let stored: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().boxed().await?;
         let (view, bytes) = (self.view_for(directory).await?, stored.iter().map(|it| it.0.0.len()).sum());

@@ -9,6 +9,7 @@ use super::{Sums, divide, file};
 use crate::HoldingsError;
 use crate::definition::Definition;
 use crate::order::Detail;
+use crate::overdrafts::suspects;
 use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -192,12 +193,14 @@ pub fn checked_file(trees: Vec<Tree>, contracts: &Contracts) -> Result<Bytes, Jo
 fn joined(piece: Piece, trees: &[(Piece, Bytes)], leaf_legs: usize, contracts: &Contracts) -> Result<Tree, Malformed> {
     let (mut due, mut leaves, mut blocks) = (Measure::default(), Vec::new(), Vec::new());
     let (sample_bytes, mut bytes) = (leaf_legs, 0);
+    let mut suspects = Vec::new();
     for ((_, span), tree) in trees {
         let header = Header::read(tree, tree.len())?;
         due += header.measure;
         if *span == piece.1 {
             return Ok((piece, tree.to_vec(), due));
         }
+        suspects.push((*span, header.suspects().map(|range| &tree[range])));
         for (node, sources) in header.shape.cover(*span, Detail::Legs) {
             bytes += header.bytes_of(node, true);
             blocks.resize(bytes / sample_bytes, sources.start);
@@ -210,7 +213,7 @@ fn joined(piece: Piece, trees: &[(Piece, Bytes)], leaf_legs: usize, contracts: &
     section::merge_with_items(&leaves, |token, own, items| {
         writer.push(&token, contracts.id_of(&token).unwrap_or(Contracts::UNLISTED), own, items);
     })?;
-    writer.finish(due, &mut tree);
+    writer.finish(due, suspects::joined(&suspects, piece.1)?, &mut tree);
     Ok((piece, tree, due))
 }
 
@@ -241,7 +244,7 @@ mod tests {
             let mut postings = sound.clone();
             change(&mut postings);
             writer.push(&token, Contracts::UNLISTED, &mut postings, &mut []);
-            writer.finish(due, &mut tree);
+            writer.finish(due, Default::default(), &mut tree);
             checked_file(vec![((0, span), tree, due)], &Contracts::default()).is_ok()
         };
         assert!(is_taken(|_| {}));

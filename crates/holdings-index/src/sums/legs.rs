@@ -2,6 +2,7 @@
 
 use crate::HoldingsError;
 use crate::definition::{Definition, end_of};
+use crate::overdrafts::{self, Changes, Dip};
 use crate::posting::Kind;
 use crate::section::Malformed;
 use accounts::format::{Slice, shard_of};
@@ -188,6 +189,26 @@ impl Legs {
             (self, counts)
         })
         .await)
+    }
+
+    /// Those that have any legs that move something, in the order in which they are best read.
+    pub fn wallets(&self) -> Vec<Address> {
+        let wallets = self.by_wallet.keys().copied().filter(|_| self.family == Family::Balances);
+        wallets.sorted_by_cached_key(|it| shard_of(it, SHARD_BITS)).collect()
+    }
+
+    /// Those of some of its wallets, in order.
+    pub fn dips(&self, mut wallets: Vec<Address>) -> Result<Vec<Dip>, HoldingsError> {
+        let (mut changes, mut dips) = (Changes::default(), Vec::new());
+        wallets.sort_unstable();
+        for wallet in wallets {
+            let visit = |changes: &mut Changes| self.by_wallet[&wallet].visit(&self.want, &self.contracts, changes);
+            if changes.read((0, true), visit) != Ok(true) {
+                return Err(Malformed.into());
+            }
+            overdrafts::find(wallet, &changes, |_, _| true, &mut dips);
+        }
+        Ok(dips)
     }
 
     /// About how much of them a definition's sums would store.

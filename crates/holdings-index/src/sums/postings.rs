@@ -6,6 +6,7 @@ use super::legs::Legs;
 use super::measure::{Measure, OfLegs};
 use super::tree::{Shape, TreeWriter};
 use crate::definition::{Definition, end_of};
+use crate::overdrafts::{Dip, suspects};
 use crate::posting::{ItemPosting, Kind, Posting};
 use crate::section::{Malformed, rank};
 use accounts::{Leg, Role};
@@ -178,7 +179,7 @@ impl Posted<'_> {
 /// The tree, with what its leaves must add up to. It has about `leaf_legs` in each leaf.
 pub fn tree(
     (definition, apart): (&Definition, &[Address]),
-    (legs, span): (&Legs, Span),
+    (legs, dips, span): (&Legs, &[Dip], Span),
     leaf_legs: usize,
     contracts: &Contracts,
 ) -> Result<(Vec<u8>, Measure), Malformed> {
@@ -217,6 +218,6 @@ pub fn tree(
         posted.own.clear();
         posted.items.clear();
     }
-    writer.finish(due, &mut bytes);
+    writer.finish(due, suspects::write(definition, span, dips), &mut bytes);
     Ok((bytes, due))
 }

@@ -1,6 +1,7 @@
 //! Gives a question what the stored sums have of it. The holders of the files sum their parts.
 
 use super::Sums;
+use super::files::Content;
 use super::legs::LEG_BYTES;
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, Name};
@@ -44,8 +45,11 @@ pub struct Size {
 /// A file, and pieces of it, each with the place of its definition in the question.
 type Item = (File, Vec<(usize, Piece)>);
 
-/// Sections with the places of their definitions, and the blocks that are wanted of them.
-type Sections = Vec<(usize, Span, Bytes)>;
+/// The place of a definition, and whether its suspects are meant in place of its postings.
+type Subject = (usize, bool);
+
+/// Each with the blocks that are wanted of it.
+type Sections = Vec<(Subject, Span, Bytes)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Read {
@@ -53,6 +57,8 @@ pub struct Read {
     extent: Extent,
     only: Option<Vec<Address>>,
     between: [Address; 2],
+    /// If suspects are wanted: the tokens whose balance is a number of transfers, in order.
+    counted: Option<Vec<Address>>,
 }
 
 impl net::Call for Read {
@@ -68,7 +74,7 @@ struct Reading<'a> {
 
 impl RemoteTask for Reading<'_> {
     type Item = Item;
-    type Result = (usize, Span, Bytes);
+    type Result = (Subject, Span, Bytes);
     type Error = HoldingsError;
     type Call = Read;
 
@@ -83,7 +89,10 @@ impl RemoteTask for Reading<'_> {
     }
 
     fn call(&self, items: Vec<Item>) -> Read {
-        Read { items, extent: self.extent, only: self.focus.only.clone(), between: self.focus.between }
+        let (Focus { only, between, watch, .. }, extent) = (self.focus, self.extent);
+        let watch = watch.as_ref().filter(|_| extent.family == Family::Balances);
+        let counted = watch.map(|it| it.counted().filter(|it| extent.tokens.has(it)).sorted_unstable().collect());
+        Read { items, extent, only: only.clone(), between: *between, counted }
     }
 
     fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Result<Sections, HoldingsError>> {
@@ -145,11 +154,12 @@ impl Sums {
         wanted.sort_by_key(|(file, _)| file.id);
         let items =
             wanted.chunk_by(|a, b| a.0.id == b.0.id).map(|it| (it[0].0.clone(), it.iter().map(|it| it.1).collect()));
-        let reading = Reading { sums: self, extent, focus };
+        let (reading, mut suspects) = (Reading { sums: self, extent, focus }, vec![Vec::new(); definitions.len()]);
         match store::on_holders(&self.remote, view, &reading, items.collect()).try_concat().boxed().await {
-            Ok(sections) => sections
-                .into_iter()
-                .for_each(|(nth, sources, section)| all[nth].excerpts.push(Excerpt { section, sources })),
+            Ok(sections) => sections.into_iter().for_each(|((nth, are_suspects), sources, section)| {
+                if are_suspects { &mut suspects[nth] } else { &mut all[nth].excerpts }
+                    .push(Excerpt { section, sources })
+            }),
             Err(error) => {
                 tracing::debug!(%error, "stored sums could not be read, so their funds are summed directly");
                 return Ok(definitions
@@ -158,7 +168,11 @@ impl Sums {
                     .collect());
             }
         }
-        for (definition, stored) in definitions.iter().zip(&mut all) {
+        for ((definition, stored), suspects) in definitions.iter().zip(&mut all).zip(suspects) {
+            let last = between(extent.span, stored.lacking.iter().copied()).pop();
+            if let Some((watch, last)) = focus.watch_of(definition, extent.family).zip(last) {
+                watch.note_stored(definition, suspects, last.end);
+            }
             if let Some((_, member)) = member(view, definition).filter(|(_, it)| !it.apart.is_empty()) {
                 self.add_apart(view, (definition, &member.apart), (extent, focus), stored).boxed().await?;
             }
@@ -201,29 +215,42 @@ impl Sums {
     }
 
     /// From any copy.
-    async fn read_here(&self, Read { items, extent, only, between }: &Read) -> Result<Sections, HoldingsError> {
+    async fn read_here(
+        &self,
+        Read { items, extent, only, between, counted }: &Read,
+    ) -> Result<Sections, HoldingsError> {
+        let mut contents = vec![(Content::Postings, only)];
+        contents.extend(counted.as_ref().map(|_| (Content::Suspects(0), only)));
+        contents.extend(counted.as_ref().filter(|it| !it.is_empty()).map(|_| (Content::Suspects(1), counted)));
         let read = async |file: &File, &(nth, piece): &(usize, Piece)| {
-            let excerpts = self.files.excerpts(file, piece, *extent, (only.clone(), *between)).await?.into_iter();
-            Ok(excerpts.filter(|it| !it.section.is_empty()).map(|it| (nth, it.sources, it.section)).collect_vec())
+            let mut sections = Vec::new();
+            for &(content, only) in &contents {
+                let excerpts = self.files.excerpts(file, piece, *extent, (only.clone(), *between), content).await?;
+                let subject = (nth, matches!(content, Content::Suspects(_)));
+                let filled = excerpts.into_iter().filter(|it| !it.section.is_empty());
+                sections.extend(filled.map(|it| (subject, it.sources, it.section)));
+            }
+            Ok(sections)
         };
         let reads = items.iter().flat_map(|(file, pieces)| pieces.iter().map(move |piece| (file, piece)));
         let reads = reads.map(|(file, piece)| read(file, piece).boxed()).collect_vec();
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
     }
 
-    /// One section for each definition, so that the reply is no larger than it must be.
+    /// One section of postings for each definition, so that the reply is no larger than it must be.
     pub(super) async fn serve(&self, read: Read) -> Result<Sections, HoldingsError> {
         let (sections, Read { items, extent, .. }) = (self.read_here(&read).await?, read);
+        let (suspects, sections): (Sections, Sections) = sections.into_iter().partition(|it| it.0.1);
         let is_summed =
-            |(_, span, _): &(usize, Span, Bytes)| items.iter().flat_map(|it| &it.1).any(|(_, it)| it.1 == *span);
+            |(_, span, _): &(Subject, Span, Bytes)| items.iter().flat_map(|it| &it.1).any(|(_, it)| it.1 == *span);
         if sections.len() <= 2 && sections.iter().all(is_summed) {
-            return Ok(sections);
+            return Ok([sections, suspects].concat());
         }
         let excerpts = sections.into_iter().map(|(nth, sources, section)| (nth, Excerpt { section, sources }));
-        let (places, excerpts): (Vec<usize>, _) = excerpts.into_group_map().into_iter().unzip();
+        let (places, excerpts): (Vec<Subject>, _) = excerpts.into_group_map().into_iter().unzip();
         let combine = move |excerpts: &[Excerpt]| extent.detail.combine(excerpts, extent.span);
         let sections = section::combine_each(excerpts, extent.tokens, combine).await?;
-        Ok(places.into_iter().zip(sections).map(|(nth, section)| (nth, extent.span, section)).collect())
+        Ok(places.into_iter().zip(sections).map(|(nth, section)| (nth, extent.span, section)).chain(suspects).collect())
     }
 
     /// The first blocks of `span` in which the definition has a few thousand postings, if the stored sums have its start.

@@ -1,9 +1,11 @@
 //! One piece in a file: leaves with a posting for each leg, cut by block, and levels of sums above them.
 //!
-//! Each node has two sections: its tokens' own postings, and their items'. Nodes are numbered from the root down.
+//! Each node has two sections: its tokens' own postings, and their items'. Nodes are numbered from the root down. Two last
+//! sections have the piece's [`suspects`].
 
 use super::measure::{Measure, Term};
 use crate::order::Detail;
+use crate::overdrafts::suspects;
 use crate::posting::{ItemPosting, Posting};
 use crate::section::{self, Adder, Malformed, SectionWriter};
 use bytes::Bytes;
@@ -100,7 +102,7 @@ impl Header {
     /// At least its length, given the tree's first [`FIXED_BYTES`].
     pub fn most_bytes(start: &[u8]) -> Result<usize, Malformed> {
         let leaves = Self::fixed(start)?.1;
-        Ok(FIXED_BYTES + 8 * (leaves + 1) + 8 * (2 * leaves + MOST_FAN_IN))
+        Ok(FIXED_BYTES + 8 * (leaves + 1) + 8 * (2 * leaves + MOST_FAN_IN + 1))
     }
 
     fn fixed(start: &[u8]) -> Result<(Measure, usize), Malformed> {
@@ -114,7 +116,7 @@ impl Header {
         let (measure, leaves) = Self::fixed(start)?;
         let (borders, rest) = start[FIXED_BYTES..].split_at_checked(8 * (leaves + 1)).ok_or(Malformed)?;
         let shape = Shape::new(borders.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)).collect());
-        let ends = rest.get(..8 * shape.nodes()).ok_or(Malformed)?;
+        let ends = rest.get(..8 * (shape.nodes() + 1)).ok_or(Malformed)?;
         let first = (FIXED_BYTES + borders.len() + ends.len()) as u32;
         let offsets =
             Vec::from_iter([first].into_iter().chain(ends.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it))));
@@ -130,6 +132,12 @@ impl Header {
     pub fn sections(&self, node: usize, has_items: bool) -> impl Iterator<Item = Range<usize>> {
         let offsets = &self.offsets[2 * node..2 * node + 2 + usize::from(has_items)];
         offsets.array_windows().map(|&[start, end]| start as usize..end as usize)
+    }
+
+    /// Where in the tree its suspects are.
+    pub fn suspects(&self) -> [Range<usize>; 2] {
+        let &[first, second, end] = self.offsets.last_chunk().expect("it has their sections");
+        [first as usize..second as usize, second as usize..end as usize]
     }
 
     pub fn bytes_of(&self, node: usize, has_items: bool) -> usize {
@@ -198,8 +206,8 @@ impl TreeWriter {
     }
 
     /// Appends the tree, unless it has no posting. `measure` is what its leaves are due to add up to.
-    pub fn finish(self, measure: Measure, file: &mut Vec<u8>) {
-        let sections = Vec::from_iter(self.sections.into_iter().map(SectionWriter::finish));
+    pub fn finish(self, measure: Measure, suspects: suspects::Sections, file: &mut Vec<u8>) {
+        let sections = Vec::from_iter(self.sections.into_iter().map(SectionWriter::finish).chain(suspects));
         if sections.iter().all(Bytes::is_empty) {
             return;
         }
@@ -304,5 +312,10 @@ pub fn verify(tree: &[u8], contracts: &Contracts) -> Result<Header, Malformed> {
             leaves += if level == 0 { own } else { Measure::default() };
         }
     }
-    if leaves == header.measure { Ok(header) } else { Err(Malformed) }
+    let mut are_in_place = true;
+    for range in header.suspects() {
+        let is_in_place = |_: &_, _: Option<&_>, it: &Posting| are_in_place &= shape.span().contains(it.source);
+        section::each_stored_posting(&tree[range], contracts, is_in_place)?;
+    }
+    if are_in_place && leaves == header.measure { Ok(header) } else { Err(Malformed) }
 }

@@ -8,6 +8,7 @@ mod echoes;
 mod lagging;
 mod marks;
 mod naive;
+mod overdrafts;
 mod reconciling;
 mod rules;
 mod sources;

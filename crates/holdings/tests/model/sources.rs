@@ -110,8 +110,6 @@ async fn a_new_large_fund_is_not_ready_until_it_is_whole_and_is_then_summed_only
     trial.world.backfill(2).await;
     let as_of = trial.world.as_of(52 * 64 - 9, FundsVersion(1));
     holdings_of(&node, &as_of, &Subject::Wallet(Address::ZERO)).await;
-    // This sums one more block, but has the wallets followed through W, which needs their opening balances.
-    holdings_of(&node, &trial.world.as_of(50 * 64, FundsVersion(1)), &giant()).await;
     early.into_iter().for_each(|file| trial.world.lose(file));
     trial.world.drop_runs();
     let (as_of, transfers) = (trial.world.as_of(as_of.block, as_of.funds), naive::transfers(&trial.world.blocks));

@@ -8,11 +8,11 @@
 //!
 //! The holdings index of 0.4.0 or earlier is dropped at the first later request, since it counts events by another rule.
 //! So is its locator, whose keys are shorter. Its segments are then marked for conversion. The holdings index of 0.5.0
-//! and 0.6.0 is dropped likewise, and the index by account is built in its place.
+//! and 0.6.0 is dropped likewise, and the index by account is built in its place. The funds' sums of 0.7.0 are dropped too, and made again.
 
 use super::guarded;
 use crate::runs::ALL_BLOCKS;
-use crate::{Genesis, Outcome, Refusal, Request, State};
+use crate::{Genesis, Outcome, Refusal, Request, State, Task};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::Cell;
@@ -70,6 +70,11 @@ impl Rules {
     /// A file's copies must be in two zones.
     pub(crate) fn spreads_over_zones(self) -> bool {
         self >= Self::V0_5
+    }
+
+    /// Funds' stored sums name the wallets that may be below zero.
+    fn sums_have_suspects(self) -> bool {
+        self > Self::V0_7
     }
 
     /// The index by account has replaced the holdings index.
@@ -213,6 +218,11 @@ impl State {
         }
         if rules.indexes_by_account() && !last.indexes_by_account() {
             self.drop_holdings_index();
+        }
+        if rules.sums_have_suspects() && !last.sums_have_suspects() {
+            self.revoke_where(|lease| matches!(lease.task, Task::Sums(_)));
+            let dropped = self.sums.discard(ALL_BLOCKS);
+            self.files.unlist(dropped, self.revision);
         }
         if rules.knows_people() && !last.knows_people() {
             self.access.sessions.people.clone().values().for_each(|session| self.access.note_name(session));

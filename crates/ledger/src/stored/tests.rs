@@ -222,6 +222,37 @@ fn a_released_holdings_index_is_dropped_with_its_files_and_leases_wherever_a_sna
 }
 
 #[test]
+fn the_sums_of_0_7_are_dropped_once_with_their_files_and_jobs() {
+    use crate::sums::{Member, SumsChange};
+    let state = replayed(Versioned::default(), &[old_log(), vec![new_request().encode()]].concat());
+    let mut state = state.current().unwrap().clone();
+    let run = |state: &mut State, rules, command| {
+        state.apply_under(rules, Request { id: 2000 + u128::from(state.revision.0), command }).unwrap()
+    };
+    let member = Member { key: 1, name: "oak".into(), since: FundsVersion(0), rows: 17, apart: Vec::new() };
+    let members = || Command::Sums(SumsChange::Members { remove: Vec::new(), add: vec![member.clone()] });
+    run(&mut state, Rules::V0_7, members());
+    for rules in [Rules::V0_7, Rules::Current] {
+        let region = state.sums.region(crate::accounts::Family::Balances, vec![(0, BLOCKS)]);
+        let open = Command::Sums(SumsChange::Open { instead_of: None, regions: vec![region.clone()] });
+        run(&mut state, rules, open.clone());
+        let task = state.sums.jobs.keys().next().map(|&job| crate::Task::Sums(job));
+        let Outcome::Granted(lease) = run(&mut state, rules, Command::Acquire { node: "a".into(), task }) else {
+            panic!()
+        };
+        let own = CopyName { epoch: lease.epoch, seq: 0 };
+        let mut file = crate::File { id: own, ..crate::File::clone(state.files.get(name(1, 0)).unwrap()) };
+        file.copies.iter_mut().for_each(|copy| copy.name = own);
+        let work = crate::Work::Sums(vec![(own, region)]);
+        run(&mut state, rules, Command::Commit { epoch: lease.epoch, files: vec![file], work });
+        run(&mut state, rules, open);
+        run(&mut state, Rules::Current, members());
+        let has = [!state.sums.files.is_empty(), state.files.get(own).is_some(), !state.sums.jobs.is_empty()];
+        assert_eq!(has, [rules == Rules::Current; 3]);
+    }
+}
+
+#[test]
 fn an_old_gap_keeps_its_reason() {
     use crate::GapReason::*;
     let fixed = [NoSignedHeader, NoAnswer, Disputed, Unexamined, NotServed, NoCounts, NoFingerprints, Abridged];

@@ -1,0 +1,47 @@
+//! A job's search for the wallets that may be below zero in its blocks.
+
+use crate::HoldingsError;
+use crate::overdrafts::{DIPS_PER_READ, Dip, Index, uncovered};
+use crate::sums::Config;
+use crate::sums::legs::{Legs, MOST_READS_AT_ONCE, events_in};
+use accounts::Family;
+use corvid::{Height, Span};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use ledger::State;
+use std::sync::Arc;
+use store::blocking;
+
+const WALLETS_PER_READ: usize = 4096;
+
+/// The dips of all its wallets that no earlier blocks cover, in order.
+pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Result<Vec<Dip>, HoldingsError> {
+    let (all, span) = (legs.clone(), legs.span());
+    let (wallets, floor) = (blocking(move || all.wallets()).await, floor(index.view, span.start, config));
+    let find = |some: &[_]| {
+        let (legs, some) = (legs.clone(), some.to_vec());
+        async move { blocking(move || legs.dips(some)).await }.boxed()
+    };
+    let step = wallets.len().div_ceil(config.threads).clamp(WALLETS_PER_READ / 16, WALLETS_PER_READ);
+    let mut suspects = stream::iter(wallets.chunks(step).map(find).collect_vec())
+        .buffer_unordered(config.threads)
+        .map_ok(|dips| stream::iter(dips.chunks(DIPS_PER_READ).map(|some| Ok(some.to_vec())).collect_vec()))
+        .try_flatten()
+        .map_ok(|dips| uncovered(index, dips, (floor, span)).boxed())
+        .try_buffer_unordered(MOST_READS_AT_ONCE)
+        .try_concat()
+        .boxed()
+        .await?;
+    Ok(blocking(move || (suspects.sort_unstable(), suspects).1).await)
+}
+
+/// How far a job may look back from `start` without a long scan. What it leaves uncovered only costs questions a read.
+fn floor(view: &State, start: Height, config: &Config) -> Height {
+    let holes = view.accounts.of(Family::Balances).uncovered(Span::new(0, start)).collect_vec();
+    let mut events = 0;
+    let is_too_much = |hole: &&Span| {
+        events += events_in(view, **hole, config.scanned_events);
+        events >= config.scanned_events
+    };
+    holes.iter().rev().find(is_too_much).map_or(0, |hole| hole.end)
+}
