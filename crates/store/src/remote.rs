@@ -24,6 +24,9 @@ const DOUBTFUL: Duration = PULSE_INTERVAL.saturating_add(Duration::from_millis(1
 /// How long look-ups prefer other holders to one whose answer another's has overtaken.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 
+/// A scan that takes so long is logged with its node, since whole jobs may be waiting for that one.
+const NOTABLY_SLOW: Duration = Duration::from_secs(10);
+
 /// An error in a call's reply.
 pub trait RemoteError: std::fmt::Display {
     /// Whether doing the work another way would give the same.
@@ -158,7 +161,7 @@ impl Remote {
     {
         let (node, signs) = attempts.0.last().expect("a node was chosen");
         self.calls.fetch_add(1, Relaxed);
-        let _waiting = runtime::Activity::Peer.begin();
+        let (_waiting, began) = (runtime::Activity::Peer.begin(), Instant::now());
         let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
         let mut there = Box::pin(ask(self.peers.clone(), address, call, signs.clone(), limit)).fuse();
         let doubt_if_silent = || {
@@ -194,6 +197,10 @@ impl Remote {
         // Work may take twice as long as a silence.
         let overdue = |time: Duration| time.saturating_sub(hedges.least_silence) * u32::from(may_be_outrun);
         let first = hedges.race(ways, 1, |time| attempts.silence().unwrap_or_default().max(overdue(time))).await;
+        if matches!(patience, Patience::Scan) && began.elapsed() >= NOTABLY_SLOW {
+            let seconds = began.elapsed().as_secs_f32();
+            tracing::info!(node = %node.info.name, call = C::NAME, seconds, "a call was slow");
+        }
         if is_watched && !there.is_terminated() {
             let heard = until_heard(signs.clone()).boxed();
             tokio::spawn(async move { drop(future::select(there, heard).await) });

@@ -8,11 +8,12 @@ use crate::section::Malformed;
 use accounts::format::{Slice, shard_of};
 use accounts::{Detail, Family, Leg, ReadError, TokenRange, Total, Visitor, Want, each_leg};
 use corvid::{Address, Span};
-use foldhash::HashMap;
+use foldhash::{HashMap, fast::FixedState};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use itertools::Itertools;
 use ledger::{Contracts, State, View, sums::Member};
 use segment::Decoder;
+use std::hash::BuildHasher;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use store::{Store, blocking};
@@ -32,6 +33,12 @@ const SHARD_BITS: u8 = 16;
 /// A survey asks about so many wallets at once. It also reads the pages of the first few, to see what a quiet one has.
 const WALLETS_PER_SURVEY: usize = 1 << 15;
 const SAMPLED_QUIET: usize = 1024;
+
+/// A job's wallets are read in this order. The parts of a giant all have the same wallets, so each begins at a shard of its own. Otherwise
+/// they would move from store to store together, and leave most stores idle.
+fn turn_of(wallet: &Address, span: Span) -> u32 {
+    shard_of(wallet, SHARD_BITS).wrapping_add(FixedState::default().hash_one(span.start) as u32) % (1 << SHARD_BITS)
+}
 
 /// About how many events some settled blocks have. It stops counting at `most`.
 pub fn events_in(view: &State, span: Span, most: u64) -> u64 {
@@ -194,7 +201,7 @@ impl Legs {
     /// Those that have any legs that move something, in the order in which they are best read.
     pub fn wallets(&self) -> Vec<Address> {
         let wallets = self.by_wallet.keys().copied().filter(|_| self.family == Family::Balances);
-        wallets.sorted_by_cached_key(|it| shard_of(it, SHARD_BITS)).collect()
+        wallets.sorted_by_cached_key(|it| turn_of(it, self.span())).collect()
     }
 
     /// Those of some of its wallets, in order.
@@ -267,7 +274,7 @@ impl Load {
         let mut rows = Vec::new();
         for (definition, member) in owners {
             let wallets = definition.stakes.iter().filter(|stake| span.start < end_of(stake)).map(|stake| stake.wallet);
-            rows.extend(wallets.map(|it| (shard_of(&it, SHARD_BITS), it, member.apart.binary_search(&it).is_err())));
+            rows.extend(wallets.map(|it| (turn_of(&it, span), it, member.apart.binary_search(&it).is_err())));
         }
         rows.sort_unstable();
         let wallets = rows.chunk_by(|a, b| a.1 == b.1).map(|same| (same[0].1, same.iter().filter(|row| row.2).count()));
@@ -330,5 +337,26 @@ impl Load {
     /// About how many legs each wallet has that has been read or surveyed.
     pub fn legs(&self, wallets: &[Address]) -> Vec<(Address, u64)> {
         wallets.iter().zip(&self.bytes).map(|(&wallet, bytes)| (wallet, (bytes / LEG_BYTES) as u64)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::definition::Name;
+    use ledger::{FundsVersion, Ownership};
+
+    #[test]
+    fn the_parts_of_a_giant_begin_with_different_shards() {
+        let stake = |nth: u32| Ownership {
+            wallet: Address::left_padding_from(&nth.to_be_bytes()),
+            from_block: 0,
+            to_block: None,
+        };
+        let giant = Definition { name: Name::Wallet(Address::ZERO), key: 0, stakes: (0..4096).map(stake).collect() };
+        let member = Member { key: 0, name: "oak".into(), since: FundsVersion(1), rows: 4096, apart: Vec::new() };
+        let owners = [(Arc::new(giant), Arc::new(member))];
+        let first = |nth: u64| shard_of(&Load::new(&owners, Span::new(nth << 20, (nth + 1) << 20)).0[0], 4);
+        assert!((0..32).map(first).unique().count() >= 8);
     }
 }
