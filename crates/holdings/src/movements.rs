@@ -353,7 +353,9 @@ impl Holdings {
             running.opening((asked, &outline.tokens), outline.assets(count)),
         )?;
         times.extend(of_carried);
-        outline.into_rows(&asked.definition, (found, opening), &times, count)
+        let mut rows = outline.into_rows(&asked.definition, (found, opening), &times, count)?;
+        negative::mark_hidden(&mut rows, asked).boxed().await?;
+        Ok(rows)
     }
 }
 
@@ -399,11 +401,7 @@ async fn with_carried(asked: &Asked, mut outline: Outline, limit: usize) -> Resu
         let some = rest.split_off(..count.min(rest.len())).expect("it has so many");
         let span = Span::new(first, some[some.len() - 1] + 1);
         count *= 2;
-        // Only the wallets that join or leave are read, unless those are most of a fund that may have stored sums.
-        let (mut asked, carriers) = (asked.at(span.last()), asked.definition.carriers(span));
-        if carriers.stakes.len() * 2 <= asked.definition.stakes.len() {
-            asked = asked.service.asked_of(&asked.as_of, Arc::new(carriers)).await?;
-        }
+        let mut asked = carriers::asked(asked, span).await?;
         let only = outline.only.map(|only| vec![only.token]);
         only.iter().for_each(|only| asked.shards.retain(|shard| shard.has(&only[0])));
         let mut parts = asked.by_shard(move |asked, shard| {

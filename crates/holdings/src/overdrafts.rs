@@ -2,11 +2,12 @@
 
 use crate::parts::Asked;
 use crate::{AsOf, Holdings, HoldingsError, Rules};
-use corvid::{Asset, Height, Span};
+use corvid::{Address, Asset, Height, Span};
 use futures::{FutureExt, TryStreamExt};
 use holdings_index::definition::Definition;
-use holdings_index::order::Detail;
+use holdings_index::order::{Detail, Kinds};
 use holdings_index::overdrafts::{Scope, Watch};
+use ledger::Ownership;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -36,19 +37,19 @@ impl Watching {
         Ok(Self { watch: (!keys.is_empty()).then(|| Watch::new(rules.listed(), keys)), rules, period })
     }
 
-    /// Once the reads are done. They must have had the scope's tokens.
+    /// Once the reads are done. They must have had the scope's tokens. See [`Watch::overdrawn`] for the `definitions`.
     pub async fn overdrafts(
         &self,
         (service, as_of): (&Holdings, &AsOf),
-        definition: &Arc<Definition>,
+        definitions: [&Arc<Definition>; 2],
         mut scope: Scope,
     ) -> Result<Overdrafts, HoldingsError> {
         let Some(watch) = &self.watch else { return Ok(Overdrafts::new()) };
         scope.tokens.has_items &= self.rules.counts_items();
         let index = (&*service.gatherer.accounts, &as_of.view);
-        match watch.overdrawn(index, definition, (self.period, scope)).boxed().await {
+        match watch.overdrawn(index, definitions, (self.period, scope)).boxed().await {
             Ok(mut all) => Ok((all.retain(|it| Some(it.token) != self.rules.coin_logs()), all).1),
-            Err(HoldingsError::NotReady(_)) => Err(HoldingsError::NotReady(definition.name.to_string())),
+            Err(HoldingsError::NotReady(_)) => Err(HoldingsError::NotReady(definitions[0].name.to_string())),
             Err(error) => Err(error),
         }
     }
@@ -64,7 +65,28 @@ impl Asked {
     /// What its watched orders have shown.
     pub async fn overdrafts_in(&self, scope: Scope) -> Result<Overdrafts, HoldingsError> {
         let watching = self.watching.as_ref().expect("its orders were watched");
-        watching.overdrafts((&self.service, &self.as_of), &self.definition, scope).await
+        watching.overdrafts((&self.service, &self.as_of), [&self.definition; 2], scope).await
+    }
+
+    /// Of some tokens, which rise, those that one of the `carriers` has below zero when it joins or leaves at the bound.
+    pub async fn carried_overdrafts(
+        &self,
+        carriers: Vec<Address>,
+        tokens: &[Address],
+    ) -> Result<Overdrafts, HoldingsError> {
+        let stakes = carriers.into_iter().map(|wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
+        let judged = Arc::new(Definition { name: self.definition.name.clone(), key: 0, stakes });
+        let (edge, mut all) = (self.as_of.block, Overdrafts::new());
+        for (shard, some) in self.shards_of(tokens) {
+            let asked = self.watched(Some(edge))?;
+            let mut below = asked.below(shard, edge).narrowed_to(Some(some));
+            below.focus.kinds = Kinds::CARRIED;
+            let scope = Scope::of(below.shard, None);
+            asked.gather(below).await?;
+            let before = Watching { period: Span::new(edge, edge), ..asked.watching.expect("it is watched") };
+            all.extend(before.overdrafts((&self.service, &self.as_of), [&self.definition, &judged], scope).await?);
+        }
+        Ok(all)
     }
 
     /// All of them, for a caller that makes no reads of its own.

@@ -41,7 +41,8 @@ impl Holdings {
         let watching = Watching::new(as_of, if kinds.transfers { definitions } else { &[] }, None)?;
         order.focus.watch.clone_from(&watching.watch);
         let (excerpts, tokens) = futures::try_join!(self.gatherer.excerpts(&order), tokens)?;
-        let overdrafts = definitions.iter().map(|it| watching.overdrafts((self, as_of), it, Scope::of(shard, None)));
+        let overdrafts =
+            definitions.iter().map(|it| watching.overdrafts((self, as_of), [it; 2], Scope::of(shard, None)));
         let overdrafts = try_join_all(overdrafts.collect::<Vec<_>>()).await?;
         assert_eq!(tokens.block, block, "a sheet has the marks of the block that it is kept under");
         let (bytes, known) = (excerpts.iter().flatten().map(|it| it.section.len()).sum(), tokens.clone());

@@ -194,7 +194,7 @@ mod tests {
         for (rule, form, item) in itertools::iproduct!(rules, Form::ALL, [None, Some(U256::ONE)]) {
             let (amount, mut changes) = (Amount::from_small(7), Changes::default());
             let total = Total { token: Address::ZERO, item, form, role: Role::Sent, amount, count: 2 };
-            changes.read((0, true), |it| Ok::<_, ()>(it.total(&total))).unwrap();
+            changes.total(&total);
             let (asset, own) = changes.by_asset().next().unwrap();
             let posting = Posting { amount, count: 2, ..Posting::one_event(Kind::Out, form, 0, 0) };
             let due = match item {

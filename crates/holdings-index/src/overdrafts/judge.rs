@@ -22,22 +22,19 @@ pub struct Judge<'a> {
 /// With the blocks at whose end it has gone below zero or come back.
 type Balance = (Amount, Vec<Height>);
 
+/// The blocks just before which the wallet's balance enters one of the period's figures.
+pub fn judged_before(definition: &Definition, period: Span, wallet: Address) -> impl Iterator<Item = Height> {
+    let is_owned = move |end: &Height| end.checked_sub(1).is_some_and(|last| definition.owns(wallet, last));
+    let edges = definition.stakes_on(wallet).flat_map(|it| [it.from_block, end_of(it)]);
+    [period.start, period.end].into_iter().filter(is_owned).chain(edges.filter(move |&edge| period.contains(edge)))
+}
+
 impl Judge<'_> {
-    /// The blocks just before which the wallet's balance enters one of the subject's figures.
-    pub fn judged_before(self, wallet: Address) -> impl Iterator<Item = Height> {
-        let is_owned = move |end: &Height| end.checked_sub(1).is_some_and(|last| self.definition.owns(wallet, last));
-        let ends = [self.period.start, self.period.end].into_iter().filter(is_owned);
-        ends.chain(self.edges(wallet))
-    }
-
-    fn edges(self, wallet: Address) -> impl Iterator<Item = Height> {
-        let edges = self.definition.stakes_on(wallet).flat_map(|it| [it.from_block, end_of(it)]);
-        edges.filter(move |&edge| self.period.contains(edge))
-    }
-
     /// Those of the wanted assets in which one of the wallets is overdrawn, in no order. The span and the detail of `want` do not matter.
     pub async fn overdrawn(self, wallets: Vec<Address>, want: Want) -> Result<Vec<Asset>, HoldingsError> {
-        let has_edges = wallets.iter().any(|&it| self.edges(it).any(|edge| edge > self.period.start));
+        let judged = |wallet| judged_before(self.definition, self.period, wallet);
+        let has_edges =
+            wallets.iter().flat_map(|&it| judged(it)).any(|end| self.period.start < end && end < self.period.end);
         let read = |span, with_blocks| {
             let detail = if with_blocks { Detail::Legs { at_least: u64::MAX } } else { Detail::Net };
             (self.index.read(wallets.clone(), Want { span, detail, ..want.clone() }, Order::Forward), with_blocks)
@@ -62,8 +59,7 @@ impl Judge<'_> {
             }
         }
         let is_overdrawn = |&((wallet, _), (_, ref crossings)): &((Address, Asset), Balance)| {
-            !crossings.is_empty()
-                && self.judged_before(wallet).any(|end| crossings.partition_point(|&block| block < end) % 2 == 1)
+            !crossings.is_empty() && judged(wallet).any(|end| crossings.partition_point(|&block| block < end) % 2 == 1)
         };
         Ok(balances.into_iter().filter(is_overdrawn).map(|it| it.0.1).collect_vec())
     }

@@ -23,7 +23,7 @@ use corvid::{Address, Asset, Height, Span};
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use judge::Judge;
+use judge::{Judge, judged_before};
 use ledger::{TokenRule, View};
 use parking_lot::Mutex;
 use reads::want_of;
@@ -159,18 +159,20 @@ impl Watch {
 
     /// In order, the assets in which a wallet opens or closes the period below zero, or joins or leaves in it so. The period is empty
     /// for the balances before one block. The watched orders must have had the scope's tokens before the period, and within it.
+    ///
+    /// The wallets are those of the watched `definition`, as far as `judged` has them, and by its stakes.
     pub async fn overdrawn(
         &self,
         (accounts, view): (&accounts::Reader, &View),
-        definition: &Arc<Definition>,
+        [definition, judged]: [&Arc<Definition>; 2],
         (period, scope): (Span, Scope),
     ) -> Result<BTreeSet<Asset>, HoldingsError> {
         let Some(notes) = self.take(definition) else { return Ok(BTreeSet::new()) };
         let index = Index { accounts, view, is_for_job: false, seen: &notes.seen.clone() };
-        let judge = Judge { index, definition, listed: &self.listed, period };
+        let judge = Judge { index, definition: judged, listed: &self.listed, period };
         let bytes = notes.seen.iter().map(|it| size_of_val(&*it.dips)).sum::<usize>()
             + notes.suspects.iter().map(|it| it.section.len()).sum::<usize>();
-        let (own, listed) = (definition.clone(), self.listed.clone());
+        let (own, listed) = ([definition.clone(), judged.clone()], self.listed.clone());
         let leads = cpu::compute(bytes, scope.tokens, move || notes.leads(&own, &listed, (period, scope))).await?;
         let Leads { mut overdrawn, mut suspects, dips, unseen } = leads;
 
@@ -181,7 +183,6 @@ impl Watch {
         for wallet in unseen {
             overdrawn.extend(judge.overdrawn(vec![wallet], scope.want()).boxed().await?);
         }
-        suspects.retain(|it| judge.judged_before(it.1).next().is_some());
         suspects.sort_unstable();
         suspects.dedup();
         let mut count = 1;
@@ -205,21 +206,28 @@ impl Watch {
 
 impl Notes {
     /// Pure CPU.
-    fn leads(self, definition: &Definition, listed: &Listed, asked: (Span, Scope)) -> Result<Leads, HoldingsError> {
-        let ((period, scope), mut leads) = (asked, Leads::default());
+    fn leads(
+        self,
+        [definition, judged]: &[Arc<Definition>; 2],
+        listed: &Listed,
+        (period, scope): (Span, Scope),
+    ) -> Result<Leads, HoldingsError> {
+        let mut leads = Leads::default();
+        let is_judged = |wallet| judged_before(judged, period, wallet).next().is_some();
         let tallies = |asset: &Asset| Tally::under(rule_of(listed, &asset.token), asset);
-        let matters = |asset: &Asset, tally: Tally| scope.has(asset) && tallies(asset).contains(&tally);
+        let matters =
+            |asset: &Asset, wallet, tally| scope.has(asset) && tallies(asset).contains(&tally) && is_judged(wallet);
         let stored = suspects::read(definition, &self.suspects)?.into_iter();
-        leads.suspects.extend(stored.filter(|it| matters(&it.0, it.2)).map(|it| (it.0, it.1)));
+        leads.suspects.extend(stored.filter(|it| matters(&it.0, it.1, it.2)).map(|it| (it.0, it.1)));
         let summed = |end| self.seen.iter().filter(move |it| it.span.start < end).flat_map(|it| &it.summed).copied();
-        leads.unseen = summed(self.stored_end).filter(|&it| it != Address::ZERO).unique().collect();
+        leads.unseen = summed(self.stored_end).filter(|&it| it != Address::ZERO && is_judged(it)).unique().collect();
         let is_kept = self.stored_end == 0 && self.seen.iter().all(|it| it.kept.is_some());
         for Seen { span, dips, .. } in self.seen.iter().map(Arc::as_ref) {
             let is_all = period.is_empty() && *span == Span::new(0, period.end);
             let (summed, mut to_cover) = (BTreeSet::from_iter(summed(span.start)), Vec::new());
-            for dip in dips.iter().filter(|it| matters(&it.asset, it.tally) && (it.lasts || !is_all)) {
+            for dip in dips.iter().filter(|it| matters(&it.asset, it.wallet, it.tally) && (it.lasts || !is_all)) {
                 if is_all && tallies(&dip.asset).len() == 1 {
-                    leads.overdrawn.extend(definition.owns(dip.wallet, span.last()).then_some(dip.asset));
+                    leads.overdrawn.insert(dip.asset);
                 } else if !is_kept && !summed.contains(&dip.wallet) {
                     to_cover.push(*dip);
                 } else {

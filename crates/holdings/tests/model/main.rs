@@ -302,7 +302,7 @@ impl Trial {
         }
         check_undecoded(&warnings.undecoded, marks.into_iter(), &skipped, naive);
         if naive.stakes.iter().all(|stake| stake.wallet != Address::ZERO) {
-            assert_eq!(negative, marks::of_movements(&rows));
+            assert_eq!(negative, marks::of_movements(&rows, naive));
         }
         rows
     }

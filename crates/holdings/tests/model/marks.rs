@@ -28,12 +28,12 @@ pub fn check_rows(naive: &Naive, block: Height, balances: &Balances, statement: 
 }
 
 /// Which of a whole list's movements are marked, if its subject never has the zero address.
-pub fn of_movements(rows: &[Row]) -> Vec<bool> {
+pub fn of_movements(rows: &[Row], naive: &Naive) -> Vec<bool> {
     let transaction = |row: &Row| row.1.map(|place| (row.0, place.0));
     let is_marked = |(nth, row): (usize, &Row)| {
         let rest = rows[nth..].iter().take_while(|it| row.1.is_some() && transaction(it) == transaction(row));
         let last = rest.filter(|it| it.3 == row.3).last().unwrap_or(row);
-        row.4.is_negative() || row.5.is_negative() && last.5.is_negative()
+        row.1.is_none() && naive.carries_below_zero(row) || row.5.is_negative() && last.5.is_negative()
     };
     rows.iter().enumerate().map(is_marked).collect()
 }
@@ -70,6 +70,7 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         ("joining", vec![owns(ONE, 30, None), owns(TWO, 0, None)]),
         ("leaving", vec![owns(ONE, 0, Some(30)), owns(TWO, 0, Some(50))]),
         ("arriving", vec![owns(ONE, 30, None), owns(TWO, 25, None)]),
+        ("together", vec![owns(ONE, 30, Some(50)), owns(TWO, 30, Some(50))]),
         ("minting", vec![owns(Address::ZERO, 0, Some(40)), owns(ONE, 0, None)]),
     ];
     world.ledger.apply(Command::ImportFunds(funds.map(|(name, all)| (name.into(), all)).into())).unwrap();
@@ -118,6 +119,7 @@ async fn a_negative_balance_is_marked_unless_it_has_the_zero_addresss() {
         ("leaving", 31, 70, false, &[false]),
         ("arriving", 10, 70, true, &[false, true, false]),
         ("arriving", 10, 29, false, &[false]),
+        ("together", 10, 70, true, &[true, true]),
         ("both", 0, 70, false, &[false; 4]),
         ("both", 60, 70, true, &[false]),
         ("both", 10, 59, true, &[false]),
@@ -184,4 +186,16 @@ async fn each_movement_has_one_key_of_its_own_in_every_list() {
         let of_item = of_oak(&world, (0, 149), Some(Asset::item(token, U256::from(7))), limit).await;
         assert_eq!(ids(of_item), [0, 2, 3, 5].map(|nth| all[nth].clone()));
     }
+}
+
+#[tokio::test]
+async fn known_issue_wallets_that_leave_together_with_a_sum_of_zero_have_no_movement_to_mark() {
+    let mut world = World::new(1, &transfer(5, TOKEN, ONE, TWO, U256::from(400)), true).await;
+    let stakes = vec![owns(ONE, 0, Some(30)), owns(TWO, 0, Some(30))];
+    world.ledger.apply(Command::ImportFunds([("oak".into(), stakes)].into())).unwrap();
+    world.backfill(2).await;
+    let (as_of, oak) = (at(&world, 40), Subject::Fund("oak".into()));
+    let statement = ready(async || world.nodes[0].statement(&as_of, &oak, 10).await).await;
+    assert_eq!(statement.warnings.negative_balances, 1);
+    assert_eq!(of_oak(&world, (10, 40), None, 10).await, [], "it has been mended, so its known issue can go");
 }

@@ -147,6 +147,13 @@ impl<'a> Naive<'a> {
         (first.max(1)..=last).flat_map(of_block).filter(|(_, amount)| amount.is_negative()).map(|it| it.0).collect()
     }
 
+    /// Whether one of the wallets behind a row that is no transfer is below zero in its asset.
+    pub fn carries_below_zero(&self, &(block, _, kind, asset, ..): &Row) -> bool {
+        let (before, now) = (self.owned(block - 1), self.owned(block));
+        let wallets = if kind == MovementKind::Joined { &now - &before } else { &before - &now };
+        wallets.into_iter().any(|it| self.balances(&[it].into(), block).get(&asset).is_some_and(Amount::is_negative))
+    }
+
     pub fn opening(&self, first: Height) -> BTreeMap<Asset, Amount> {
         first.checked_sub(1).map(|before| self.holdings(before)).unwrap_or_default()
     }
