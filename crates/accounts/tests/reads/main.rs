@@ -131,9 +131,11 @@ async fn a_scan_that_finds_too_many_legs_is_given_up_once_and_fewer_blocks_are_r
         let accounts = world.accounts(&view, family).await;
         let refusal = reader.read_within(&view, family, &accounts, all_legs(span), UNLIMITED).await.err();
         assert!(matches!(refusal, Some(ReadError::TooLarge(bytes)) if bytes > 16 << 10), "{refusal:?}");
-        world.take_scanned(&view);
-        assert_eq!(reader.read(&view, family, &accounts, all_legs(span)).await.err(), Some(ReadError::NotReady(span)));
-        assert_eq!(world.take_scanned(&view), [0; 0]);
+        // The holder may still be reading for that scan, so reads are held up and not counted.
+        let stalled = world.store.gate.write().await;
+        let again = tokio::time::timeout(HUNG, reader.read(&view, family, &accounts, all_legs(span))).await;
+        assert_eq!(again.expect("it scans again").err(), Some(ReadError::NotReady(span)));
+        drop(stalled);
 
         let first = Want { detail: Detail::Legs { at_least: 1 << 30 }, ..all_legs(span) };
         let found = reader.read(&view, family, &accounts, first).await.unwrap();

@@ -2,10 +2,12 @@
 
 use crate::{answer, endpoint, serve};
 use alloy_consensus::Header;
+use axum::body::{Body, Bytes};
 use axum::{Json, response::IntoResponse};
 use corvid::{Network, Span};
 use ethereum_rpc::{Client, Error, Url};
 use serde_json::{Value, json};
+use std::convert::Infallible;
 
 fn many(item: Value) -> Value {
     vec![item; 1000].into()
@@ -41,9 +43,11 @@ async fn no_list_in_a_block_is_kept_if_its_items_are_empty() {
 }
 
 /// Block 1 is small. The reply with any other block's receipts has so many `bytes` more.
+///
+/// Replies are streamed, since a busy machine could take so long to join their parts that the endpoint counts as silent.
 async fn with_large_receipts(bytes: usize) -> Url {
     let (small, receipt) = crate::receipts::block(true.into());
-    let padded = format!(r#"{{"padding":"{}","#, "x".repeat(bytes));
+    let padded = Bytes::from(format!(r#"{{"padding":"{}","#, "x".repeat(bytes)));
     let reply = move |call: &Value| {
         let mut block = small.clone();
         if call["method"] == "eth_getBlockByNumber" {
@@ -52,11 +56,15 @@ async fn with_large_receipts(bytes: usize) -> Url {
         }
         let text = answer(call, &|method, _| crate::receipts::result(method, &block, &receipt)).to_string();
         let is_large = call["method"] != "eth_getBlockByNumber" && call["params"][0] != small["hash"];
-        if is_large { [&padded, &text[1..]].concat() } else { text }
+        if is_large { vec![padded.clone(), Bytes::from(text).slice(1..)] } else { vec![text.into()] }
     };
-    serve(move |request| match request.as_array() {
-        Some(calls) => format!("[{}]", Vec::from_iter(calls.iter().map(&reply)).join(",")).into_response(),
-        None => reply(&request).into_response(),
+    serve(move |request| {
+        let batch = |calls: &Vec<Value>| {
+            let replies = Vec::from_iter(calls.iter().map(&reply)).join(&Bytes::from(","));
+            [vec!["[".into()], replies, vec!["]".into()]].concat()
+        };
+        let parts = request.as_array().map_or_else(|| reply(&request), batch);
+        Body::from_stream(futures::stream::iter(parts.into_iter().map(Ok::<_, Infallible>))).into_response()
     })
     .await
 }
