@@ -5,10 +5,10 @@ use corvid::{B256, Span};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::runs::{RunTask, is_settled};
-use ledger::{Grant, State, View};
+use ledger::{Epoch, Grant, Segment, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -17,7 +17,38 @@ use tokio::time::{Instant, sleep};
 const POLL: Duration = Duration::from_millis(5);
 
 /// Keeps a sealed segment's batch in memory until the segment's commit has been tried.
-pub struct Offer(Arc<()>);
+pub struct Offer {
+    _alive: Arc<()>,
+    range: Arc<OnceLock<Epoch>>,
+}
+
+impl Offer {
+    /// Its segment is of the range with this lease. If another lease stores those blocks, the batch is dropped: that one's
+    /// holder has them too, and the ledger would refuse the whole of the second run.
+    pub fn bind_to(&self, range: Epoch) {
+        self.range.set(range).ok();
+    }
+}
+
+/// What is kept of an [`Offer`] until the ledger shows that its blocks are the settled ones.
+pub(crate) struct Unconfirmed {
+    /// It vouches for all blocks before it.
+    last_hash: B256,
+    offer: Weak<()>,
+    range: Arc<OnceLock<Epoch>>,
+}
+
+impl Unconfirmed {
+    fn has_ended(&self) -> bool {
+        self.offer.strong_count() == 0
+    }
+
+    /// An offer that has not ended may yet be bound to a range.
+    fn is_stored(&self, view: &State, span: Span) -> bool {
+        let is_own = |it: &Arc<Segment>| self.range.get().map_or(self.has_ended(), |&range| it.events.epoch == range);
+        view.log.segment_at(span.last()).is_some_and(is_own) && view.log.hash_before(span.end) == Some(self.last_hash)
+    }
+}
 
 pub(crate) struct Intake<I: Index> {
     held: Mutex<Held<I>>,
@@ -38,8 +69,7 @@ type Claim<Family> = (Family, Span, u64);
 
 struct Waiting<B> {
     batch: B,
-    /// The hash of its last block and its [`Offer`], until the ledger shows that those are the settled blocks.
-    unconfirmed: Option<(B256, Weak<()>)>,
+    unconfirmed: Option<Unconfirmed>,
     since: Instant,
 }
 
@@ -86,14 +116,12 @@ impl<I: Index> Held<I> {
             if !families.contains_key(&family) || !I::runs(view, family).is_uncovered(span) {
                 return false;
             }
-            if let Some((last_hash, offer)) = unconfirmed {
-                // The hash of the last block vouches for all before it.
-                let is_stored =
-                    view.log.segment_at(span.last()).is_some() && view.log.hash_before(span.end) == Some(*last_hash);
+            if let Some(offer) = unconfirmed {
+                let is_stored = offer.is_stored(view, span);
                 if !(is_stored && is_settled(&view.log, span) && batch.is_usable(view)) {
                     let is_at_tip = is_stored && span.end > view.log.frontier && batch.weight() <= tip_room;
                     tip_room -= if is_at_tip { batch.weight() } else { 0 };
-                    return is_at_tip || offer.strong_count() > 0;
+                    return is_at_tip || !offer.has_ended();
                 }
                 *unconfirmed = None;
             }
@@ -115,7 +143,7 @@ impl<I: Index> Intake<I> {
         self.news.notify_one();
     }
 
-    pub fn add(&self, batch: I::Batch, unconfirmed: Option<(B256, Weak<()>)>) {
+    pub fn add(&self, batch: I::Batch, unconfirmed: Option<Unconfirmed>) {
         self.held.lock().waiting.push(Waiting { batch, unconfirmed, since: Instant::now() });
         self.news.notify_one();
     }
@@ -125,9 +153,9 @@ impl<I: Index> Upkeep<I> {
     /// Takes a batch of a segment that has just been sealed, and that ends in a block with this hash. It is written once
     /// the ledger has settled those blocks. It is never dropped for lack of memory: see [`Upkeep::until_room`].
     pub fn offer(&self, batch: I::Batch, last_hash: B256) -> Offer {
-        let offer = Offer(Arc::default());
-        self.intake.add(batch, Some((last_hash, Arc::downgrade(&offer.0))));
-        offer
+        let (alive, range) = <(Arc<()>, Arc<OnceLock<Epoch>>)>::default();
+        self.intake.add(batch, Some(Unconfirmed { last_hash, offer: Arc::downgrade(&alive), range: range.clone() }));
+        Offer { _alive: alive, range }
     }
 
     /// Waits until there is memory for more batches. Whoever makes many of them does so before each.
@@ -139,8 +167,7 @@ impl<I: Index> Upkeep<I> {
 
     /// The tip's batches do not count, since no write can make room of them.
     fn has_room(&self, held: &Held<I>) -> bool {
-        let at_tip =
-            held.waiting.iter().filter(|it| it.unconfirmed.as_ref().is_some_and(|it| it.1.strong_count() == 0));
+        let at_tip = held.waiting.iter().filter(|it| it.unconfirmed.as_ref().is_some_and(Unconfirmed::has_ended));
         let weight = held.weight() - at_tip.map(|it| it.batch.weight()).sum::<u64>();
         weight < self.config.run_weight * (1 + self.config.runs_at_once as u64)
     }
@@ -175,7 +202,7 @@ impl<I: Index> Upkeep<I> {
     fn take_due(&self, writes: usize) -> Option<(View, Vec<I::Batch>)> {
         let mut held = self.intake.held.lock();
         // The view has the commit of each offer that had ended before it was taken.
-        let offers = held.waiting.iter().filter_map(|it| it.unconfirmed.as_ref()?.1.upgrade());
+        let offers = held.waiting.iter().filter_map(|it| it.unconfirmed.as_ref()?.offer.upgrade());
         let (_offers, view) = (Vec::from_iter(offers), self.ledger.view());
         held.sift(&view, self.config.run_weight);
 
@@ -231,7 +258,12 @@ impl<I: Index> Upkeep<I> {
         let writing = async {
             let built = self.compute(move || I::build(&view, cover, batches, owner_bits)).await?;
             let publish = async |grant: &Grant| self.publish(grant, family, &built, is_interim).await;
-            jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish).await
+            let attempt = || jobs::leased(&self.ledger, I::task(family, RunTask::Build), publish);
+            match attempt().await {
+                // A node that stood still has lost its lease. Reading the blocks again would take ten times as long.
+                Err(Error::Unavailable(_)) => attempt().await,
+                result => result,
+            }
         };
         if let Err(error) = writing.await
             && error != Error::Taken

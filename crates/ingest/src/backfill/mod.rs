@@ -208,6 +208,7 @@ impl Backfill {
             drop(permit);
             ingest.ledger.vitals().note_progress(grant.lease().epoch, batch.through);
             let (packed, gaps) = (batch.packed, batch.gaps);
+            packed.iter().flat_map(|it| &it.legs.offers).for_each(|offer| offer.bind_to(grant.lease().epoch));
             if !ends_on_checkpoint(batch.through) && gaps.is_empty() {
                 pieces.add(ingest, grant, packed).await?;
                 rest.start = batch.through;

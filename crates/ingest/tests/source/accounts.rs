@@ -182,6 +182,57 @@ async fn one_family_is_written_while_a_run_of_the_other_is_held_up() {
 }
 
 #[tokio::test]
+async fn a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place() {
+    let rig = history().await;
+    let accounts = Upkeep::start(UpkeepConfig { run_weight: 1 << 40, ..unmerged() }, rig.ledger.clone(), apart(&rig));
+    let stuck = Arc::new(Stuck(rig.store.clone(), 0..usize::MAX, 0.into()));
+    Rig::run(Parts { accounts: Some(accounts.clone()), store: stuck.clone(), ..rig.parts(rig.ledger.clone()) });
+    // Both of its tasks.
+    let view = rig.until("sealed two ranges", |_| stuck.2.load(Relaxed) == 2).await;
+    for lease in view.leases.iter().filter(|it| matches!(it.task, Task::Range(_))) {
+        rig.ledger.apply(Command::Revoke(lease.epoch)).unwrap();
+    }
+    Rig::run(rig.parts(rig.ledger.join(node("other", "", true))));
+    let view = rig.certifies(BLOCKS).await;
+
+    // These legs come later, so they are not written before the others would be.
+    let last = view.log.segment_at(BLOCKS - 1).unwrap();
+    let decoders = [segment::Decoder::of(&view.decoders, DecoderVersion(0)).unwrap()];
+    let mut collector = accounts::format::Collector::new(&Default::default(), DecoderVersion(0));
+    collector.add(&segment::seal(&Vec::from_iter(rig.sim.blocks(last.span())), &[], &decoders).unwrap().transfers);
+    drop(collector.finish(last.span(), None).map(|batch| accounts.offer(batch, last.summary.last_hash)));
+    let view = rig.until("wrote them", |view| !view.accounts.of(Family::Balances).is_uncovered(last.span())).await;
+    assert!(view.accounts.of(Family::Balances).is_uncovered(Span::new(0, last.span().start)));
+}
+
+/// Ends the lease of the first write, as a pause of its node would.
+struct Fencing(Arc<MemoryStore>, Arc<ledger::LocalLedger>, AtomicUsize);
+
+#[async_trait::async_trait]
+impl Store for Fencing {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        if self.2.fetch_add(1, Relaxed) == 0 {
+            self.1.apply(Command::Revoke(files[0].0.epoch)).unwrap();
+        }
+        self.0.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.0.read(file, range).await
+    }
+}
+
+#[tokio::test]
+async fn a_run_whose_lease_has_ended_is_stored_again_from_memory() {
+    let rig = history().await;
+    let store = Arc::new(Fencing(apart(&rig), rig.ledger.clone(), 0.into()));
+    let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), store.clone()));
+    Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
+    let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    holds_the_chains_legs(&rig, &store.0, &view).await;
+}
+
+#[tokio::test]
 async fn the_last_legs_of_a_backfill_do_not_wait_for_more() {
     let rig = history().await;
     let store = apart(&rig);
