@@ -61,6 +61,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         phase: Phase::Closed.into(),
         alarm: Default::default(),
         has_joined: (!node.roles.ledger).into(),
+        has_caught_up: Default::default(),
         is_displaced: Default::default(),
         registered: Default::default(),
         lag: Default::default(),

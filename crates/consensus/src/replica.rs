@@ -42,7 +42,7 @@ struct History {
     state_bytes: usize,
     /// The views that may still be held, oldest first.
     views: VecDeque<(Revision, Weak<State>)>,
-    /// What led to the first state of this generation, on its founder: the revision before, the requests, and that after.
+    /// What led to the first state of this generation, unless that was sent whole: the revision before, the requests, and that after.
     bridge: Option<(Revision, Vec<Encoded>, Revision)>,
     /// The state at the last cut, on a member.
     at_cut: Option<State>,
@@ -122,15 +122,22 @@ impl Replica {
         drop(replaced);
     }
 
-    /// Keeps the last requests before a generation's `first` state, for mirrors that saved theirs before it.
-    pub fn bridge(&self, (after, mut requests): (Revision, Vec<Encoded>), first: Revision, most_bytes: usize) {
+    /// Keeps the last requests before a generation's `first` state, for members and mirrors that have an earlier one.
+    pub fn bridge(&self, (after, mut requests): (Revision, Vec<Encoded>), first: Revision) {
         let mut bytes = 0;
         let fit = |request: &&Encoded| {
             bytes += request.0.len();
-            bytes <= most_bytes
+            bytes <= RECENT_BYTES
         };
         let dropped = requests.len() - requests.iter().rev().take_while(fit).count();
         self.history.lock().bridge = Some((Revision(after.0 + dropped as u64), requests.split_off(dropped), first));
+    }
+
+    /// The requests of the bridge that lead from `seen` to `first`.
+    pub fn bridged(&self, seen: Revision, first: Revision) -> Option<Vec<Encoded>> {
+        let history = self.history.lock();
+        let (after, requests, _) = history.bridge.as_ref().filter(|(.., end)| *end == first)?;
+        requests.get(seen.0.checked_sub(after.0)? as usize..).map(<[_]>::to_vec)
     }
 
     /// The state at the last cut that this node has applied. Views are published less often.

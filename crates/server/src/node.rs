@@ -305,7 +305,8 @@ async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
             break chain;
         }
         let is_our_turn = |leader| leader == *ledger.vitals().node() || started.elapsed() > FOUNDING_PATIENCE;
-        if ledger.leader().is_some_and(is_our_turn) && file.exists() {
+        // Until it has registered, its view may only be on its way.
+        if ledger.vitals().incarnation().0 > 0 && ledger.leader().is_some_and(is_our_turn) && file.exists() {
             let genesis = tokio::task::block_in_place(|| Backup::read(&file))?.genesis;
             let commands = tokio::task::block_in_place(|| genesis.into_commands(GENESIS_PART_BYTES));
             for command in commands.into_iter().take_while(|_| ledger.view().chain.is_none()) {

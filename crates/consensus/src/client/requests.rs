@@ -11,9 +11,9 @@ use ledger::{
     View, Vitals,
 };
 use net::{CallError, Transfer};
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock, atomic::Ordering};
 use std::time::{Duration, SystemTime};
-use std::{collections::BTreeMap, future::ready, sync::Arc};
+use std::{collections::BTreeMap, future::ready};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -23,6 +23,8 @@ pub const MAX_COMMAND_BYTES: usize = 64 << 20;
 
 /// A request is waited for while it is on its way, but only so many times over, or repeats would keep it alive for good.
 const AWAITED_COPIES: usize = 3;
+
+static EMPTY: LazyLock<View> = LazyLock::new(View::default);
 
 /// The pause before the same leader is asked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -83,7 +85,7 @@ impl Consensus {
                 let Answer::Applied((result, revision)) = answer else {
                     unreachable!("a request is answered with a result")
                 };
-                let view = self.local.replica.demand(revision).await;
+                let view = self.catch_up_with(revision).await;
                 committed = Some(result.clone());
                 // A generation that began meanwhile may lack the request, which is then sent again.
                 if let Some(result) = if awaits_record { self.until_recorded(id, view).await } else { Some(result) } {
@@ -111,8 +113,10 @@ impl Ledger for Consensus {
         self.send_request(command, None).await
     }
 
+    /// It is empty until this node has caught up once. So nothing works on what a member's disk had, while the ledger
+    /// needs the cores to start.
     fn view(&self) -> View {
-        self.local.replica.view()
+        if self.is_starting() { EMPTY.clone() } else { self.local.replica.view() }
     }
 
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
@@ -124,6 +128,7 @@ impl Ledger for Consensus {
                 // A view of another generation is either later, or of a history that was lost.
                 if view.record.generation == generation && !awaits_dispute {
                     if view.record.head.number >= recorded.number {
+                        self.local.has_caught_up.set(()).ok();
                         return Some(view);
                     }
                     // It has parted from the others' log, which takes a machine that was resumed from the past.
@@ -142,6 +147,9 @@ impl Ledger for Consensus {
     }
 
     async fn view_after(&self, seen: Revision) -> View {
+        if self.is_starting() {
+            self.local.has_caught_up.wait().await;
+        }
         self.local.replica.reach(seen.next()).await
     }
 
@@ -170,6 +178,23 @@ async fn unless_overdue<T>(bytes: usize, transfer: &Transfer, work: impl Future<
 }
 
 impl Consensus {
+    /// Like [`Ledger::view`], but a member that is starting gives what its disk had. That is only for saying what is wrong.
+    pub fn last_known_view(&self) -> View {
+        self.local.replica.view()
+    }
+
+    /// A mirror has no state before it has a current one.
+    fn is_starting(&self) -> bool {
+        self.local.node.roles.ledger && !self.local.has_caught_up.initialized()
+    }
+
+    /// Waits for a `revision` that the leader has just given.
+    async fn catch_up_with(&self, revision: Revision) -> View {
+        let view = self.local.replica.demand(revision).await;
+        self.local.has_caught_up.set(()).ok();
+        view
+    }
+
     /// Waits for a revision that includes everything committed before the call.
     async fn confirm_read(&self) -> Option<Confirmed> {
         let (reader, revision) = oneshot::channel();
@@ -336,7 +361,7 @@ impl Consensus {
         };
         let Outcome::Registered(incarnation) = result? else { unreachable!("a registration gives an incarnation") };
         *self.local.registered.lock() = incarnation;
-        self.local.replica.demand(revision).await;
+        self.catch_up_with(revision).await;
         Ok(incarnation)
     }
 

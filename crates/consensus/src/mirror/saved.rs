@@ -83,6 +83,10 @@ fn answering_members(consensus: &Arc<Consensus>) -> impl Stream<Item = String> +
 
 /// Saves the state now and then. `saved` is the revision that `dir` has already.
 pub async fn keep_saving(local: Arc<LocalNode>, dir: PathBuf, mut saved: Revision) {
+    // After a restart of all, every node's is due at once, while cores and disks are needed to start.
+    if saved > Revision(0) {
+        sleep(rand::random_range(SAVE_INTERVAL / 4..SAVE_INTERVAL / 2)).await;
+    }
     loop {
         let due = Revision(saved.0 + rand::random_range(SAVE_AFTER_REQUESTS));
         let (state, dir) = (State::clone(&*local.replica.reach(due).await), dir.clone());

@@ -17,6 +17,7 @@ use crate::raft::proposals::Proposals;
 use crate::record::RecordLog;
 use crate::replica::Replica;
 use crate::rule::Activity;
+use crate::storage::head_start::HeadStart;
 use crate::storage::log::Log;
 use crate::storage::machine::{Machine, SnapshotFile};
 use crate::types::{AppliedState, Ballot, MemberId, MemberInfo, Membership, Types};
@@ -45,6 +46,8 @@ pub struct LocalNode {
     pub phase: Mutex<Phase>,
     pub alarm: Alarm,
     pub has_joined: AtomicBool,
+    /// Set once its view has been level with the ledger. Until then a member's is whatever its disk had.
+    pub has_caught_up: tokio::sync::SetOnce<()>,
     /// Whether a later process has registered under its name, and is up.
     pub is_displaced: AtomicBool,
     /// The incarnation that the leader last gave it. Its view may not have that yet.
@@ -84,7 +87,10 @@ pub struct LocalMember {
     pub generation: Generation,
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
+    pub replica: Arc<Replica>,
     pub applied: Arc<Mutex<AppliedState>>,
+    /// What it made of the log that it gave up for this generation, until it has a snapshot of that.
+    pub head_start: Mutex<Option<Arc<HeadStart>>>,
     /// How it stands until it runs Raft.
     pub fitness: Mutex<Activity>,
     pub raft: OnceLock<Raft>,
@@ -127,7 +133,9 @@ impl LocalMember {
             generation,
             log,
             snapshot: machine.snapshot.clone(),
+            replica: machine.replica.clone(),
             applied: machine.shown.clone(),
+            head_start: Mutex::default(),
             fitness: Activity::Unfit.into(),
             raft: OnceLock::new(),
             leader_state: Mutex::default(),

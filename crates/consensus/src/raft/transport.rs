@@ -2,10 +2,10 @@
 
 use crate::messages::{BASE_TIMEOUT, timeout_for};
 use crate::node::{LocalMember, LocalNode, Raft};
-use crate::storage::machine::{Contents, Snapshot, check_snapshot, receive_snapshot};
-use crate::types::{Ballot, LogId, MemberId, MemberInfo, Types, Vote};
+use crate::storage::machine::{Contents, Outline, Snapshot, check_snapshot, receive_snapshot};
+use crate::types::{Ballot, Encoded, LogId, MemberId, MemberInfo, Types, Vote};
 use bytes::Bytes;
-use ledger::Generation;
+use ledger::{Generation, Revision};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
 use openraft::raft::{
@@ -116,10 +116,11 @@ struct Probe;
 
 impl Message for Probe {
     const NAME: &'static str = "raft.probe";
-    type Reply = ();
+    /// The revision of its head start.
+    type Reply = Option<Revision>;
 
-    async fn deliver(self, _: &LocalMember, _: &Raft, _: net::Upload) -> Result<(), Absent> {
-        Ok(())
+    async fn deliver(self, to: &LocalMember, _: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        Ok(to.head_start.lock().as_ref().map(|head_start| head_start.revision))
     }
 }
 
@@ -153,11 +154,42 @@ impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn deliver(self, _: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Absent> {
+    async fn deliver(self, to: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Absent> {
+        let head_start = to.head_start.lock().take();
+        spawn_blocking(|| drop(head_start));
         let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Absent))?;
         let received = spawn_blocking(move || receive_snapshot(bytes.into())).await;
         let Ok(Ok(snapshot)) = received else { return Err(Absent) };
         raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Absent))
+    }
+}
+
+/// Has a member make the generation's first snapshot from its head start and these requests.
+#[derive(Serialize, Deserialize)]
+struct Rebuild {
+    vote: Vote,
+    outline: Outline,
+    requests: Vec<Encoded>,
+}
+
+impl Message for Rebuild {
+    const NAME: &'static str = "raft.rebuild";
+    /// Nothing if they lead to another state, as they do from a log that has parted from the founder's.
+    type Reply = Option<SnapshotResponse<Types>>;
+
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        let (Self { vote, outline, requests }, head_start) = (self, to.head_start.lock().clone());
+        let Some(head_start) = head_start else { return Ok(None) };
+        let Ok(state) = head_start.state().await else { return Ok(None) };
+        let (first, bridge) = (outline.revision, [&head_start.requests[..], &requests].concat());
+        let Ok(Some(snapshot)) = spawn_blocking(move || outline.rebuild(state, &requests)).await else {
+            return Ok(None);
+        };
+        let after = Revision(head_start.revision.0.saturating_sub(head_start.requests.len() as u64));
+        to.replica.bridge((after, bridge), first);
+        let response = raft.install_full_snapshot(vote, snapshot).await.or(Err(Absent))?;
+        to.head_start.lock().take();
+        Ok(Some(response))
     }
 }
 
@@ -167,6 +199,7 @@ pub fn serve(local: &Arc<LocalNode>, routes: &mut net::Routes) {
     route::<TransferLeaderRequest<Types>>(local.clone(), routes);
     route::<AskOpinion>(local.clone(), routes);
     route::<Probe>(local.clone(), routes);
+    route::<Rebuild>(local.clone(), routes);
     route::<Install>(local.clone(), routes);
 }
 
@@ -209,11 +242,21 @@ impl Link {
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        self.send(Probe, &[], BASE_TIMEOUT).await?;
+        if let Some((seen, outline)) = self.send(Probe, &[], BASE_TIMEOUT).await?.zip(from.snapshot.outline())
+            && let Some(requests) = from.replica.bridged(seen, outline.revision)
+        {
+            let patience = SYNC_TIMEOUT + timeout_for(outline.bytes);
+            if let Some(response) = self.send(Rebuild { vote, outline, requests }, &[], patience).await? {
+                return Ok(response);
+            }
+        }
         let file = from.snapshot.clone();
         let read = spawn_blocking(move || file.read().and_then(check_snapshot));
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
-            Ok(sealed) => self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
+            Ok(sealed) => {
+                tracing::info!(to = %self.listed.name, bytes = sealed.len(), "sending the ledger's whole state");
+                self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await
+            }
             Err(error) => {
                 tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
                 if let Some(raft) = from.raft.get() {

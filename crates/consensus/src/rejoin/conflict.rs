@@ -11,7 +11,7 @@ use crate::rejoin::founding::{OwnLog, beginning, giving_up, mending};
 use crate::rejoin::upgrade::Stake;
 use crate::replica::Replica;
 use crate::storage::folder::{Folder, StartError};
-use crate::storage::recovery;
+use crate::storage::{head_start::HeadStart, recovery};
 use crate::types::MemberInfo;
 use archive::{Archive, Error};
 use futures::future::join_all;
@@ -76,10 +76,10 @@ async fn last_agreed(record: &RecordLog, end: &End, member: &LocalMember) -> arc
 impl StoppedMember {
     pub async fn open(dir: &Path, node: &NodeInfo, archive: &Archive) -> Result<Self, StartError> {
         let (folder, record) = (Folder::open_used(dir)?, RecordLog::new(archive));
-        let opened = recovery::open(&folder, &node.name, &[], &Arc::new(Replica::new(false))).await;
+        let opened = recovery::open(&folder, &node.name, &[], &Arc::new(Replica::new(false)), None).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
         let member = LocalMember::new(log, &machine, machine.generation());
-        let (own, end) = (OwnLog::replay(&member, &machine).await?, record.end().await?);
+        let (own, end) = (OwnLog::replay(&HeadStart::begin(&member.log, &machine)).await?, record.end().await?);
         let agreed = last_agreed(&record, &end, &member).await?;
         let is_predecessors =
             |last: &Header| own.state.current().is_some_and(|it| it.predecessors.contains(&last.cluster));

@@ -8,7 +8,7 @@ use crate::rejoin::survey::{Surveyor, cannot_start};
 use crate::rejoin::upgrade::Stake;
 use crate::rule::{Activity, Decision, Founding, Obstacle, Standing, is_majority, names};
 use crate::storage::folder::Folder;
-use crate::storage::machine::Machine;
+use crate::storage::head_start::HeadStart;
 use crate::types::{Encoded, MemberId, MemberInfo, Membership, encode, new_member_id, seats};
 use ledger::{Command, Generation, NodeName, RecordStep, Revision, State, Voters, stored::Versioned};
 use net::on_disk::waiting;
@@ -52,10 +52,10 @@ pub struct OwnLog {
 }
 
 impl OwnLog {
-    pub async fn replay(member: &LocalMember, machine: &Machine) -> archive::Result<Self> {
-        let state = machine.after(member.log.requests_after(machine.last_applied())).await;
+    pub async fn replay(head_start: &HeadStart) -> archive::Result<Self> {
+        let state = head_start.state().await;
         let state = state.map_err(|error| record::refused(format!("cannot take this node's log: {error}")))?;
-        Ok(Self { state, requests: member.log.requests_after(None) })
+        Ok(Self { state, requests: head_start.requests.clone() })
     }
 
     /// The state with all that the record has through `last`. It also has the rest of this log, unless that is behind the
@@ -86,8 +86,14 @@ pub fn giving_up(allows_lower_watermark: bool) -> [Encoded; 2] {
 }
 
 impl LocalNode {
-    pub async fn await_generation(self: &Arc<Self>, folder: &Folder, member: &LocalMember, machine: &Machine) -> Start {
-        let (mut surveyor, began, mut told) = (Surveyor::default(), Instant::now(), None);
+    pub async fn await_generation(
+        self: &Arc<Self>,
+        folder: &Folder,
+        member: &LocalMember,
+        head_start: &HeadStart,
+        mut surveyor: Surveyor,
+    ) -> Start {
+        let (began, mut told) = (Instant::now(), None);
         let (mut ready_since, mut pause) = (None::<Instant>, Duration::ZERO);
         loop {
             sleep(pause).await;
@@ -102,20 +108,22 @@ impl LocalNode {
             surveyor.read_record(self, member).await;
             *member.fitness.lock() = self.fitness(folder, &surveyor);
             surveyor.ask_members(self, member).await;
-            let has_waited = ready_since.is_some_and(|since| since.elapsed() >= LATECOMERS);
+            // The wait for silent members was one for latecomers too.
+            let has_waited =
+                ready_since.into_iter().chain(surveyor.assembled_since()).any(|since| since.elapsed() >= LATECOMERS);
             let own = self.standing(member);
             let is_overruled =
                 own.last.is_some() && surveyor.last_header().is_some_and(|last| own.generation.number < last.overrules);
             let problem = match surveyor.decide(&own, has_waited) {
                 Decision::Join(_) if self.would_waste_trust(folder, &surveyor, member).await => None,
-                Decision::Join(generation) => match self.check_joining(&surveyor, member, machine).await {
+                Decision::Join(generation) => match self.check_joining(&surveyor, member, head_start).await {
                     Ok(()) if is_overruled => return Start::GiveWay(generation),
                     Ok(()) => return Start::Join(generation),
                     Err(error) => Some(cannot_start(&error)),
                 },
                 Decision::Found(founding) => {
                     *member.fitness.lock() = Activity::Founding;
-                    let error = match self.found(founding, &surveyor, member, machine).await {
+                    let error = match self.found(founding, &surveyor, member, head_start).await {
                         Ok(Some(founded)) => return Start::Founded(founded.into()),
                         failed => failed.err(),
                     };
@@ -147,13 +155,18 @@ impl LocalNode {
     }
 
     /// The member that began the record has compared its log with those of the members that it gave a seat.
-    async fn check_joining(&self, surveyor: &Surveyor, member: &LocalMember, machine: &Machine) -> archive::Result<()> {
+    async fn check_joining(
+        &self,
+        surveyor: &Surveyor,
+        member: &LocalMember,
+        head_start: &HeadStart,
+    ) -> archive::Result<()> {
         let has_compared =
             |other: &Standing| other.is_running() && other.follows == [Default::default()] && other.seats(member.id);
         if member.generation.number > 0 || surveyor.others.iter().any(|(other, _)| has_compared(other)) {
             return Ok(());
         }
-        let stake = OwnLog::replay(member, machine).await?.open_stake(&self.record, surveyor.last_header()).await?;
+        let stake = OwnLog::replay(head_start).await?.open_stake(&self.record, surveyor.last_header()).await?;
         if stake == Stake::Entries {
             self.alarm.raise(Halt::UpgradeConflict { node: self.node.name.clone() });
         }
@@ -185,7 +198,7 @@ impl LocalNode {
         Founding { voters, mends_after }: Founding,
         surveyor: &Surveyor,
         member: &LocalMember,
-        machine: &Machine,
+        head_start: &HeadStart,
     ) -> archive::Result<Option<Founded>> {
         let Some(Ok((end, _))) = &surveyor.record else { return Ok(None) };
         if end.last == 0 {
@@ -193,7 +206,7 @@ impl LocalNode {
         }
         let at_hand = Vec::from_iter(surveyor.others.iter().map(|(_, callee)| callee.clone()));
         let (verdict, owned, own) =
-            tokio::join!(self.compare_archives(&voters, at_hand), self.check_owner(), OwnLog::replay(member, machine));
+            tokio::join!(self.compare_archives(&voters, at_hand), self.check_owner(), OwnLog::replay(head_start));
         let (own, last) = (verdict.require_shared().and(owned).and(own)?, end.entry.as_ref());
         let mut present = surveyor.others.clone();
         present.push((self.standing(member), self.node.callee()));

@@ -1,6 +1,5 @@
 //! The life of a member: open the disk, come to a generation, run Raft, and start over when that ends or the disk allows.
 
-use crate::mirror::feed;
 use crate::node::{LocalMember, LocalNode, Phase, Raft};
 use crate::raft::leader::PROBLEM_KEY;
 use crate::raft::{membership, purging::keep_log_short, transport};
@@ -8,6 +7,7 @@ use crate::rejoin::founding::{Founded, LONGEST_INTERVAL, SURVEY_INTERVAL, Start}
 use crate::rejoin::survey::{self, Surveyor};
 use crate::rule::Decision;
 use crate::storage::folder::Folder;
+use crate::storage::head_start::HeadStart;
 use crate::storage::machine::Machine;
 use crate::storage::read_errors::is_failed_read;
 use crate::types::{MemberId, new_member_id};
@@ -114,19 +114,23 @@ impl LocalNode {
 
     /// One member, under one ID. Returns once its generation is over.
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<()> {
-        let (mut member, mut machine) = self.open(folder, new_member_id(), None).await?;
+        let surveyor = Surveyor::knock(self);
+        let (mut member, mut machine) = self.open(folder, new_member_id(), None, None).await?;
+        let head_start = HeadStart::begin(&member.log, &machine);
         *self.phase.lock() = Phase::Open(member.clone());
         self.vitals.set_problem(PROBLEM_KEY, Some(JOINING.into()));
-        let start = self.await_generation(folder, &member, &machine).await;
+        let start = self.await_generation(folder, &member, &head_start, surveyor).await;
         let (generation, is_founder) = match &start {
             Start::Join(generation) | Start::GiveWay(generation) => (*generation, false),
             Start::Founded(founded) => (founded.state.record.generation, true),
         };
         waiting(|| folder.unmark_trusted())?;
+        let head_start = Some(head_start).filter(|_| generation != member.generation && !is_founder);
         if generation != member.generation {
-            self.replace_files(folder, start).await?;
-            (member, machine) = self.open(folder, member.id, Some(generation)).await?;
+            let founded = self.replace_files(folder, start).await?;
+            (member, machine) = self.open(folder, member.id, Some(generation), founded).await?;
         }
+        *member.head_start.lock() = head_start.map(Arc::new);
         self.last_run.store(generation.number, Ordering::Relaxed);
         self.vitals.set_problem(PROBLEM_KEY, Some(JOINING.into()));
 
@@ -147,23 +151,23 @@ impl LocalNode {
         }
     }
 
-    /// Leaves a founder with its generation's first snapshot, and any other member with nothing.
-    async fn replace_files(&self, folder: &Folder, start: Start) -> io::Result<()> {
+    /// Leaves a founder with its generation's first snapshot, whose machine it gives, and any other member with nothing.
+    async fn replace_files(&self, folder: &Folder, start: Start) -> io::Result<Option<Machine>> {
         if matches!(start, Start::GiveWay(_)) {
             // They may have the only copy of acknowledged changes.
             let kept = waiting(|| folder.set_aside("discarded"))?;
             tracing::warn!(kept = %kept.display(), "this node has given up its ledger for the one that was chosen");
-            return Ok(());
+            return Ok(None);
         }
         waiting(|| folder.clear())?;
-        let Start::Founded(founded) = start else { return Ok(()) };
+        let Start::Founded(founded) = start else { return Ok(None) };
         let Founded { state, membership, bridge, not_before } = *founded;
         tracing::info!(generation = state.record.generation.number, "this node has founded a generation of the ledger");
-        self.replica.bridge(bridge, state.revision, feed::MAX_MISSED_BYTES);
-        let dir = folder.data();
-        spawn_blocking(move || Machine::write_first(&dir, state, membership)).await??;
+        self.replica.bridge(bridge, state.revision);
+        let (dir, replica) = (folder.data(), self.replica.clone());
+        let machine = spawn_blocking(move || Machine::found(&dir, state, membership, replica)).await??;
         sleep_until(not_before).await;
-        Ok(())
+        Ok(Some(machine))
     }
 
     async fn take_seat(&self, member: &LocalMember, raft: &Raft, is_founder: bool) -> Infallible {
@@ -207,8 +211,9 @@ impl LocalNode {
         folder: &Folder,
         id: MemberId,
         generation: Option<Generation>,
+        founded: Option<Machine>,
     ) -> io::Result<(Arc<LocalMember>, Machine)> {
-        let (log, machine) = match self.read_files(folder).await {
+        let (log, machine) = match self.read_files(folder, founded).await {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
                 return waiting(|| folder.set_aside("damaged")).and(Err(error));

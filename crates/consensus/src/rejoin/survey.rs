@@ -5,8 +5,8 @@ use crate::node::{LocalMember, LocalNode};
 use crate::record::{End, Header};
 use crate::rejoin::patience::Patience;
 use crate::rule::{Activity, Decision, Obstacle, Reading, Standing, Survey};
-use crate::types::{MemberInfo, seats};
-use futures::future::{FutureExt, OptionFuture, join_all};
+use crate::types::{MemberId, MemberInfo, seats};
+use futures::future::{OptionFuture, join_all};
 use ledger::Mark;
 use net::CallError;
 use parking_lot::Mutex;
@@ -63,6 +63,8 @@ pub struct Surveyor {
     patience: Arc<Mutex<Patience>>,
     /// Each with where it answered.
     pub others: Vec<(Standing, String)>,
+    /// When each member first answered.
+    met: BTreeMap<MemberId, Instant>,
     pub record: Option<archive::Result<(End, Reading)>>,
 }
 
@@ -101,6 +103,13 @@ impl LocalNode {
 }
 
 impl Surveyor {
+    /// One that has called the members, and heeds no answer. So the wait for silent ones runs while the disk is read.
+    pub fn knock(local: &Arc<LocalNode>) -> Self {
+        let mut surveyor = Self::default();
+        surveyor.call_members(local, &mpsc::unbounded_channel().0);
+        surveyor
+    }
+
     /// Asks every member that anyone has told of. Late ones are waited for only if the decision could depend on them.
     pub async fn ask_members(&mut self, local: &Arc<LocalNode>, member: &LocalMember) {
         while !self.gather(local, member).await {}
@@ -115,12 +124,13 @@ impl Surveyor {
             let due = Instant::now() + CHECK_INTERVAL;
             let reply = timeout_at(due, replies.recv()).await;
             // If this process stood still, the others' silence meanwhile says nothing.
-            self.patience.lock().note_delay(due.elapsed());
+            self.patience.lock().note_own_delay(due, Instant::now());
             if let Ok(Some((address, answer))) = reply {
                 awaited.remove(&address);
                 let Some((standing, listed)) = answer else { continue };
                 self.heard_of.extend(listed.iter().map(MemberInfo::callee));
                 if standing.name != local.node.name && self.others.iter().all(|(other, _)| other.id != standing.id) {
+                    self.met.entry(standing.id).or_insert_with(Instant::now);
                     self.others.push((standing, address));
                 }
             } else if due - began >= ANSWER_PATIENCE {
@@ -136,7 +146,7 @@ impl Surveyor {
         true
     }
 
-    /// Gives those that it calls. Each gets one call at a time, and an answer to an earlier survey is too old for this one.
+    /// Gives those whose answers are worth a wait. Each gets one call at a time, and an answer to an earlier survey is too old for this one.
     fn call_members(&mut self, local: &Arc<LocalNode>, replied: &Replies) -> BTreeSet<String> {
         self.heard_of.extend(local.callers.lock().values().map(MemberInfo::callee));
         self.heard_of.extend(local.member_addresses());
@@ -145,12 +155,18 @@ impl Surveyor {
         let is_given_up = |address: &String| {
             self.calls.contains_key(address) && self.patience.lock().has_run_out_for(address, Instant::now())
         };
-        let called = BTreeSet::from_iter(self.heard_of.iter().filter(|address| !is_given_up(address)).cloned());
+        let mut called = BTreeSet::from_iter(self.heard_of.iter().filter(|address| !is_given_up(address)).cloned());
         for address in &called {
-            let earlier = OptionFuture::from(self.calls.remove(address));
+            let (earlier, replied) = (OptionFuture::from(self.calls.remove(address)), replied.clone());
             let call = inquire(local.clone(), address.clone(), self.patience.clone(), replied.clone());
-            self.calls.insert(address.clone(), tokio::spawn(earlier.then(|_| call)));
+            let in_turn = async move {
+                if earlier.await.is_none() || !replied.is_closed() {
+                    call.await;
+                }
+            };
+            self.calls.insert(address.clone(), tokio::spawn(in_turn));
         }
+        called.retain(|address| !self.patience.lock().is_unreachable(address));
         called
     }
 
@@ -159,6 +175,12 @@ impl Surveyor {
         let listed = read.iter().flat_map(|(end, _)| &end.entry).flat_map(|entry| &entry.header.members);
         self.heard_of.extend(listed.map(MemberInfo::callee));
         self.record = Some(read);
+    }
+
+    /// Since when all the others at hand have been there, if all of them could found a generation.
+    pub fn assembled_since(&self) -> Option<Instant> {
+        let since = |(other, _): &(Standing, _)| other.can_found().then(|| self.met[&other.id]);
+        self.others.iter().map(since).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// That of the record's last entry, if it has read one.
@@ -199,17 +221,17 @@ pub fn cannot_start(error: &archive::Error) -> String {
     format!("its ledger member cannot start: {error}")
 }
 
-/// Calls until the node answers or refuses, or the survey ends.
+/// Calls until the node answers or refuses, but only once if the survey has ended.
 async fn inquire(local: Arc<LocalNode>, address: String, patience: Arc<Mutex<Patience>>, replied: Replies) {
-    while !replied.is_closed() {
-        let (sent, timeout) = (Instant::now(), CALL_TIMEOUT.max(patience.lock().limit()));
+    loop {
+        let (sent, timeout) = (Instant::now(), CALL_TIMEOUT.max(patience.lock().limit(&address)));
         patience.lock().note_call(&address, sent);
         let answer = match local.peers.call(&address, &local.inquiry(), timeout).await {
             Ok(reply) => {
                 patience.lock().note_answer(&address, sent.elapsed());
                 reply.map_err(|halt| local.alarm.raise(halt)).unwrap_or_default()
             }
-            Err(CallError::Timeout { .. }) => continue,
+            Err(CallError::Timeout { .. }) if !replied.is_closed() => continue,
             Err(CallError::Unreachable { .. }) if sent.elapsed() >= net::CONNECT_TIMEOUT => {
                 patience.lock().note_unreachable(&address);
                 None

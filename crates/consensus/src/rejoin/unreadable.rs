@@ -17,10 +17,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl LocalNode {
     /// Like [`recovery::open`], for which unreadable files are damaged once they can be given up.
-    pub async fn read_files(self: &Arc<Self>, folder: &Folder) -> io::Result<(Log, Machine)> {
+    pub async fn read_files(self: &Arc<Self>, folder: &Folder, founded: Option<Machine>) -> io::Result<(Log, Machine)> {
         let mut retries = 0..RETRIES;
         loop {
-            match recovery::open(folder, &self.node.name, &self.founders, &self.replica).await {
+            match recovery::open(folder, &self.node.name, &self.founders, &self.replica, founded.clone()).await {
                 Err(error) if is_failed_read(&error) && retries.next().is_some() => {}
                 Err(error) if is_failed_read(&error) && is_led_without(self).await => return Err(damage(error)),
                 opened => return opened,

@@ -6,16 +6,20 @@ use crate::storage::read_errors::failed_read;
 use crate::types::{AppliedState, Encoded, LogId, Membership, SnapshotMeta, Types, Vote};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::{Generation, State, stored::Versioned};
+use ledger::{Generation, Revision, State, stored::Versioned};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, StoredMembership};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc, time::Instant};
 use tokio::task::spawn_blocking;
 
 const FILE: &str = "snapshot";
+
+/// A replay that is dropped ends within so many requests.
+const REPLAYED_AT_ONCE: usize = 256;
 
 pub type Snapshot = SnapshotOf<Types, Contents>;
 
@@ -27,17 +31,49 @@ pub enum Contents {
     Received(Bytes, Box<Versioned>),
 }
 
+/// All of a generation's first snapshot but its state.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outline {
+    meta: SnapshotMeta,
+    pub revision: Revision,
+    pub bytes: usize,
+    checksum: [u8; blake3::OUT_LEN],
+}
+
+impl Outline {
+    /// The very snapshot that it outlines, if `requests` turn `state` into that one's.
+    ///
+    /// Equal lineages would not show that, since an entry that was never committed may share its ID with a refusal.
+    pub fn rebuild(self, mut state: Versioned, requests: &[Encoded]) -> Option<Snapshot> {
+        requests.iter().try_for_each(|request| state.apply(&request.0).map(drop)).ok()?;
+        let sealed = seal(&(&self.meta, &state));
+        let is_same = sealed.ends_with(&self.checksum);
+        is_same.then(|| Snapshot { meta: self.meta, snapshot: Contents::Received(sealed.into(), state.into()) })
+    }
+}
+
 /// The newest snapshot.
 pub struct SnapshotFile {
     path: PathBuf,
+    /// On a founder.
+    first: Option<Outline>,
     meta: Mutex<SnapshotMeta>,
     /// One that could not be saved. Locked while the file is written.
     unsaved: Mutex<Option<(SnapshotMeta, Bytes)>>,
 }
 
 impl SnapshotFile {
+    fn new(dir: &Path, first: Option<Outline>) -> Self {
+        Self { path: dir.join(FILE), first, meta: Mutex::default(), unsaved: Mutex::default() }
+    }
+
     pub fn meta(&self) -> SnapshotMeta {
         self.meta.lock().clone()
+    }
+
+    /// That of the newest snapshot, if this member has founded its generation with it.
+    pub fn outline(&self) -> Option<Outline> {
+        self.first.clone().filter(|first| first.meta == self.meta())
     }
 
     /// A snapshot that took long to build must not replace a newer one from the leader.
@@ -72,27 +108,40 @@ pub struct Machine {
     pub snapshot: Arc<SnapshotFile>,
     /// How far it has got, for those who confirm reads.
     pub shown: Arc<Mutex<AppliedState>>,
-    replica: Arc<Replica>,
+    pub replica: Arc<Replica>,
 }
 
 impl Machine {
     /// Loads the snapshot in `dir`, if there is one.
     pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
-        let snapshot = SnapshotFile { path: dir.join(FILE), meta: Mutex::default(), unsaved: Mutex::default() };
+        let snapshot = SnapshotFile::new(dir, None);
         let (applied, state) =
             if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
-        *snapshot.meta.lock() = applied.clone();
-        state.current().inspect(|state| replica.publish(state, &[]));
-        let machine = Self { applied, state, snapshot: Arc::new(snapshot), shown: Arc::default(), replica };
-        machine.show();
-        Ok(machine)
+        Ok(Self::new(applied, state, snapshot, replica))
     }
 
-    /// Writes the snapshot from which a generation starts. Its log begins after that, so every other member is sent it.
-    pub fn write_first(dir: &Path, state: State, membership: Membership) -> io::Result<()> {
+    /// Writes the snapshot from which a generation starts. Its log begins after that, so every other member needs it.
+    pub fn found(dir: &Path, state: State, membership: Membership, replica: Arc<Replica>) -> io::Result<Self> {
         let last_log_id = Some(LogId::new(Vote::new(0, 0).leader_id, 1));
         let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
-        net::durable::write(&dir.join(FILE), &seal(&(meta, Versioned::from(state))))
+        let (revision, state) = (state.revision, Versioned::from(state));
+        let sealed = seal(&(&meta, &state));
+        net::durable::write(&dir.join(FILE), &sealed)?;
+        let checksum = *sealed.last_chunk().expect("it is sealed");
+        let outline = Outline { meta: meta.clone(), revision, bytes: sealed.len(), checksum };
+        Ok(Self::new(meta, state, SnapshotFile::new(dir, Some(outline)), replica))
+    }
+
+    fn new(applied: SnapshotMeta, state: Versioned, snapshot: SnapshotFile, replica: Arc<Replica>) -> Self {
+        *snapshot.meta.lock() = applied.clone();
+        let machine = Self { applied, state, snapshot: Arc::new(snapshot), shown: Arc::default(), replica };
+        machine.show();
+        machine
+    }
+
+    /// Offers its state to the node's replica.
+    pub fn publish(&self) {
+        self.state.current().inspect(|state| self.replica.publish(state, &[]));
     }
 
     /// Number 0 for an empty folder, or one of 0.4.0 or earlier.
@@ -105,9 +154,14 @@ impl Machine {
     }
 
     /// The state that `requests` would lead to. Nothing sees it.
-    pub async fn after(&self, requests: Vec<Encoded>) -> io::Result<Versioned> {
-        let mut state = self.state.clone();
-        replica::advance(&Arc::new(Replica::new(false)), &mut state, requests).await.map(|_| state)
+    pub fn after(&self, requests: Vec<Encoded>) -> impl Future<Output = io::Result<Versioned>> + use<> {
+        let (mut state, unseen) = (self.state.clone(), Arc::new(Replica::new(false)));
+        async move {
+            for some in requests.chunks(REPLAYED_AT_ONCE) {
+                replica::advance(&unseen, &mut state, some.to_vec()).await?;
+            }
+            Ok(state)
+        }
     }
 
     fn show(&self) {
@@ -168,7 +222,7 @@ impl RaftStateMachine<Types> for Machine {
         (next.applied, next.state) = (meta.clone(), *state);
         let install = move || {
             next.snapshot.save(&next.applied, &sealed)?;
-            next.state.current().inspect(|state| next.replica.publish(state, &[]));
+            next.publish();
             io::Result::Ok(next)
         };
         let replaced = std::mem::replace(self, spawn_blocking(install).await??);

@@ -2,6 +2,7 @@
 
 pub mod disk;
 pub mod folder;
+pub mod head_start;
 pub mod log;
 mod log_file;
 pub mod machine;

@@ -11,15 +11,18 @@ use openraft::EntryPayload;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// What it writes is synced by the log's next [`Log::amend`]. Damage is an error of the kind `InvalidData`.
+///
+/// A `founded` machine has just written the folder's snapshot, which is then not read.
 pub async fn open(
     folder: &Folder,
     name: &NodeName,
     founders: &[(NodeName, String)],
     replica: &Arc<Replica>,
+    founded: Option<Machine>,
 ) -> io::Result<(Log, Machine)> {
     let (folder, name, founders, replica) = (folder.clone(), name.clone(), founders.to_vec(), replica.clone());
     // redb may panic on a damaged page.
-    let read = tokio::task::spawn_blocking(move || read(&folder, &name, &founders, replica)).await;
+    let read = tokio::task::spawn_blocking(move || read(&folder, &name, &founders, replica, founded)).await;
     read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() }))
 }
 
@@ -28,9 +31,15 @@ fn read(
     name: &NodeName,
     founders: &[(NodeName, String)],
     replica: Arc<Replica>,
+    founded: Option<Machine>,
 ) -> io::Result<(Log, Machine)> {
-    let (disk, Stored { header, mut entries }) = Disk::open(&folder.data())?;
-    let machine = Machine::open(&folder.data(), replica.clone())?;
+    let dir = folder.data();
+    let (stored, machine) = std::thread::scope(|scope| {
+        let decoding = scope.spawn(|| founded.map_or_else(|| Machine::open(&dir, replica.clone()), Ok));
+        (Disk::open(&dir), decoding.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    let ((disk, Stored { header, mut entries }), machine) = (stored?, machine?);
+    machine.publish();
     let mut header = header.unwrap_or_else(|| {
         let is_founder = folder.is_founder() && founders.iter().any(|(founder, _)| founder == name);
         let header = Header { id: NOBODY, name: name.clone(), vote: Vote::new(0, 0), purged: None };

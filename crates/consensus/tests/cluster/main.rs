@@ -2,6 +2,7 @@
 
 mod addresses;
 mod conflicts;
+mod head_starts;
 mod links;
 mod membership;
 mod mirrors;

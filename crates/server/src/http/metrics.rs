@@ -75,12 +75,15 @@ async fn metrics(State(node): App, Extension(requests): Extension<Arc<Requests>>
             Some(status::read(&node, caller, &keeping).await)
         }
         Err(error) if error.is_busy() => return Err(error),
-        Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &request.headers).is_ok() => {
+        Err(error)
+            if error.code == "unavailable"
+                && Caller::identify(node.ledger.last_known_view(), &request.headers).is_ok() =>
+        {
             None
         }
         Err(error) => return Err(error),
     };
-    let chain = ("chain_id".into(), status::chain_id(&node.ledger.view()).to_string().into());
+    let chain = ("chain_id".into(), status::chain_id(&node.ledger.last_known_view()).to_string().into());
     let mut registry = Registry::with_prefix_and_labels("ledgerproof", [chain].into_iter());
     let is_stalled = status.as_ref().is_none_or(|status| status.stalled.is_some());
     for (name, help, holds) in [

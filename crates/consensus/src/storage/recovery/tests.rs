@@ -13,7 +13,7 @@ fn open(dir: &TempDir) -> (Log, Machine) {
     while let Err(DatabaseError::DatabaseAlreadyOpen) = ReadOnlyDatabase::open(dir.path().join("raft/log.redb")) {
         std::thread::sleep(std::time::Duration::from_millis(10));
     }
-    read(&Folder::open(dir.path()).unwrap(), &"n".into(), &[], Arc::new(Replica::new(true))).unwrap()
+    read(&Folder::open(dir.path()).unwrap(), &"n".into(), &[], Arc::new(Replica::new(true)), None).unwrap()
 }
 
 fn entry(term: u64, index: u64) -> Entry {
