@@ -4,7 +4,7 @@ use crate::QueryLog;
 use crate::archived::Problem;
 use crate::batch::Gatherer;
 use crate::collect::Place;
-use crate::overdue::{HasOverdue, TakenOver};
+use crate::overdue::{AskOldest, TakenOver};
 use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
 use crate::stream::{Mark, StreamId};
 use crate::write::Report;
@@ -158,7 +158,7 @@ impl QueryLog {
         let log = self.clone();
         routes.handle(move |Witnessed| log.on_disk(Spool::marks));
         let log = self.clone();
-        routes.handle(move |HasOverdue(due)| log.answer_has_overdue(due));
+        routes.handle(move |AskOldest| log.oldest_waiting());
         let log = self.clone();
         routes.handle(move |IsFull| ready(log.is_full.load(Relaxed)));
     }

@@ -98,6 +98,7 @@ pub struct QueryLog {
     /// When this process started, until a round has listed its spool.
     unnoted_start: Mutex<Option<Instant>>,
     taken_over: Mutex<overdue::TakenOver>,
+    cleared: Mutex<overdue::Cleared>,
     turns: collect::Turns,
     allowances: allowance::Allowances,
     /// How many of each user's requests the next shared entry counts.
@@ -127,6 +128,7 @@ impl QueryLog {
             has_failed,
             unnoted_start,
             taken_over,
+            cleared: Mutex::default(),
             turns,
             allowances,
             turned_away,

@@ -270,15 +270,12 @@ impl Spool {
         self.streams_with(MARK_SUFFIX)?.into_iter().map(read).filter_map(Result::transpose).collect()
     }
 
-    /// Whether it has a copy or a mark of a stream that was opened before `time`, among those that `is_wanted` picks.
-    pub fn knows_stream_from_before(&self, time: Timestamp, is_wanted: impl Fn(&StreamId) -> bool) -> io::Result<bool> {
-        let is_old = |header: &Header| header.opened < time;
-        if self.marks()?.iter().any(|(stream, mark)| is_wanted(stream) && is_old(&mark.header)) {
-            return Ok(true);
-        }
-        let mut headers =
-            self.streams()?.into_iter().filter(is_wanted).map(|it| read_header(File::open(self.path(it)).ok()?));
-        Ok(headers.any(|header| header.as_ref().is_some_and(is_old)))
+    /// When the oldest stream was opened of which it has a copy or a mark, among those that `is_wanted` picks.
+    pub fn first_opening(&self, is_wanted: impl Fn(&StreamId) -> bool) -> io::Result<Option<Timestamp>> {
+        let witnessed = self.marks()?.into_iter().filter(|(stream, _)| is_wanted(stream)).map(|(_, mark)| mark.header);
+        let copies = self.streams()?.into_iter().filter(&is_wanted);
+        let held = copies.filter_map(|stream| read_header(File::open(self.path(stream)).ok()?));
+        Ok(witnessed.chain(held).map(|header| header.opened).min())
     }
 
     /// Seals and lists the copies of the streams that `is_wanted` picks.

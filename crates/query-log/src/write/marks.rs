@@ -21,6 +21,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 /// After two batches in a row have failed or were slow, a writer saves its own marks for so long.
 const UNBATCHED: Duration = Duration::from_secs(10);
 
+/// While the archive is late, so many nodes witness a stream beside the voters. If all did, each would call every other.
+const FURTHER_WITNESSES: usize = 3;
+
 /// The marks of one writer's streams that no round has taken over.
 #[derive(Default)]
 pub(crate) struct Marks {
@@ -154,8 +157,8 @@ impl Marks {
         false
     }
 
-    /// The voters that have none of a stream keep its first mark. While the archive is late, all such nodes keep its
-    /// newest. It never returns.
+    /// The voters that have none of a stream keep its first mark. While the archive is late, they and a few other
+    /// nodes keep its newest. It never returns.
     ///
     /// It runs beside [`Self::send`], which an archive that hangs holds up.
     pub(super) async fn tell_witnesses(&self, links: &Links) {
@@ -190,15 +193,20 @@ impl Marks {
     fn news(&self, links: &Links, is_wanted: impl Fn(&Kept) -> bool) -> Vec<(NodeName, Witness)> {
         let view = links.ledger.view();
         let (voters, mut news) = (voters(&view), Vec::new());
+        let votes = |node: &NodeName| voters.iter().any(|set| set.contains(node));
+        let (voting, mut others): (Vec<_>, Vec<_>) =
+            running(&view).map(|node| &node.info.name).partition(|it| votes(it));
+        // Each writer begins with the nodes after it, which spreads the calls.
+        others.sort_by_key(|node| *node < links.name());
         for (&stream, kept) in self.kept.lock().iter().filter(|(_, kept)| kept.mark.counted() > 0 && is_wanted(kept)) {
+            let is_holder = |node: &NodeName| kept.mark.header.holders.iter().any(|holder| holder.node == *node);
             let lacks = |node: &&NodeName| match kept.witnesses.get(*node) {
                 known if self.is_late() => !kept.mark.is_on(node) && known != Some(&kept.mark),
-                known => {
-                    let is_holder = kept.mark.header.holders.iter().any(|holder| holder.node == **node);
-                    known.is_none() && !is_holder && voters.iter().any(|set| set.contains(*node))
-                }
+                known => known.is_none() && !is_holder(node) && votes(node),
             };
-            let nodes = running(&view).map(|node| &node.info.name).filter(lacks);
+            let further = others.iter().filter(|node| !is_holder(node)).take(FURTHER_WITNESSES);
+            let holders = others.iter().filter(|node| is_holder(node));
+            let nodes = voting.iter().chain(further).chain(holders).copied().filter(lacks);
             news.extend(nodes.map(|node| (node.clone(), Witness(stream, kept.mark.clone()))));
         }
         news

@@ -1,7 +1,8 @@
-//! How often the log writes to the archive.
+//! How often the log writes to the archive, and calls other nodes.
 
-use crate::rig::{Cluster, PATIENT, eventually, info};
+use crate::rig::{Cluster, PATIENT, USUAL_MARKS, eventually, info};
 use anyhow::Result;
+use jiff::Timestamp;
 use ledger::Roles;
 use net::{Call, Routes};
 use parking_lot::Mutex;
@@ -42,6 +43,48 @@ async fn one_failed_batch_costs_a_writer_one_write() -> Result<()> {
     eventually("a second batch", async || cluster.ask(0, "busy").await.is_ok() && requests.lock().len() > 1).await;
     let requests = requests.lock();
     assert_eq!(requests[1] - requests[0], 2, "one write, and its look at the archive's marker");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_archive_does_not_make_a_writer_call_every_node() -> Result<()> {
+    let mut cluster = Cluster::with(USUAL_MARKS, "   ").await?;
+    for nth in 3..10 {
+        cluster.roles.insert(nth, Roles { ledger: false, ..Roles::ALL });
+        cluster.add(' ').await?;
+    }
+    cluster.archive.set(archive::Fault::Gone);
+    let witnesses = || Vec::from_iter((3..10).filter(|&nth| !cluster.witnessed(nth).is_empty()));
+    cluster.ask(0, "first").await?;
+    eventually("three witnesses", async || witnesses().len() >= 3).await;
+    cluster.ask(0, "second").await?;
+    assert_eq!(witnesses(), [3, 4, 5]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn looks_for_overdue_entries_ask_a_node_once_while_its_answer_holds() -> Result<()> {
+    #[derive(Serialize, Deserialize)]
+    struct AskOldest;
+    impl Call for AskOldest {
+        const NAME: &'static str = "query-log/oldest";
+        type Reply = Result<Option<Timestamp>, String>;
+    }
+    let (cluster, oldest) = (Cluster::of(3).await?, Arc::new(Mutex::new(None)));
+    let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of("other"));
+    let told = oldest.clone();
+    routes.handle(move |AskOldest| std::future::ready(Ok(*told.lock())));
+    let _other = routes.serve(listener, &cluster.credentials)?;
+    let vouches = async || cluster.reader().has_archived_newest().await.is_ok_and(|it| it == Some(true));
+    // The answer is only changed to show whether it is asked for.
+    eventually("a look that asks nobody", async || {
+        *oldest.lock() = None;
+        cluster.ledger.join(info("other", address.clone(), Roles::ALL));
+        vouches().await && oldest.lock().replace(Timestamp::UNIX_EPOCH).is_none() && vouches().await
+    })
+    .await;
+    cluster.ledger.join(info("other", address, Roles::ALL));
+    eventually("its next process to be asked", async || !vouches().await).await;
     Ok(())
 }
 
