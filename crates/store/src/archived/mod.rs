@@ -10,6 +10,7 @@
 mod caching;
 pub(crate) mod collect;
 pub(crate) mod offline;
+mod queueing;
 mod read;
 pub(crate) mod room;
 pub(crate) mod scrub;

@@ -1,5 +1,6 @@
 //! Ranged reads from the archive, checked against the ledger's hash like those from a disk.
 
+use super::queueing::Queueing;
 use super::window::{Slot, Window};
 use super::{Archived, parts, path};
 use crate::CHUNK_BYTES;
@@ -41,12 +42,16 @@ const BULK_PATIENCE: u32 = 20;
 enum Reader {
     Caller,
     Upkeep,
+    /// The store fetches a copy. Questions go first.
+    Refill,
 }
 
 pub(super) struct Windows {
     small: Window,
     large: Window,
     upkeep: Window,
+    pub refill: Window,
+    queueing: parking_lot::Mutex<Queueing>,
 }
 
 impl Default for Windows {
@@ -55,6 +60,17 @@ impl Default for Windows {
             small: Window::new(8..=128, Duration::from_millis(500)),
             large: Window::new(2..=8, SILENCE),
             upkeep: Window::new(2..=32, Duration::from_secs(1)),
+            refill: Window::new(2..=32, Duration::from_secs(1)),
+            queueing: Default::default(),
+        }
+    }
+}
+
+impl Windows {
+    /// Takes in the reply to a question's small read, which had `begun` then.
+    pub fn note_look_up(&self, begun: Instant) {
+        if self.queueing.lock().note(begun.elapsed()) {
+            self.refill.give_way(begun);
         }
     }
 }
@@ -89,7 +105,7 @@ impl Archived {
     }
 
     pub(super) async fn read_all(&self, file: &File, copy: ArchiveCopy) -> Result<Bytes> {
-        let read = self.stream(file, copy, 0..file.bytes, Reader::Upkeep).try_collect().await;
+        let read = self.stream(file, copy, 0..file.bytes, Reader::Refill).try_collect().await;
         read.map(joined).inspect_err(|error| self.doubt(file, error))
     }
 
@@ -162,11 +178,13 @@ impl Archived {
 
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
-        let Windows { small, large, upkeep } = &self.windows;
+        let Windows { small, large, upkeep, refill, .. } = &self.windows;
+        let bulk_reader = self.bulk_reader.get().unwrap_or(&self.reader);
         let (packs, patience, window, longest_silence) = match reader {
             Reader::Caller if length < LARGE_BYTES => (&self.reader, 1, small, SILENCE),
             Reader::Caller => (&self.reader, BULK_PATIENCE, large, LONG_SILENCE),
-            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), BULK_PATIENCE, upkeep, LONG_SILENCE),
+            Reader::Upkeep => (bulk_reader, BULK_PATIENCE, upkeep, LONG_SILENCE),
+            Reader::Refill => (bulk_reader, BULK_PATIENCE, refill, LONG_SILENCE),
         };
         let slot = self.slot(window, packs, longest_silence).await?;
         let attempt = || async {
@@ -185,7 +203,10 @@ impl Archived {
         let first = self.hedges.race(attempts, 1, silence).await;
         if first.is_ok() {
             *self.last_reply.lock() = Instant::now();
-            slot.note_reply();
+            if std::ptr::eq(window, small) {
+                self.windows.note_look_up(slot.begun());
+            }
+            slot.note_reply().await;
         }
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }

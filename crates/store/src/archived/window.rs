@@ -2,11 +2,18 @@
 //!
 //! Requests beyond what the archive's link carries gain nothing, and the ledger's record has to share the link with each. So
 //! they wait here, where they cost nothing if their question is given up. Only prompt replies widen the window, and only for
-//! a moment, so it is narrow again when a sudden load begins.
+//! a moment, so it is narrow again when a sudden load begins. One for work that can wait also gives way to others' requests.
 
 use parking_lot::Mutex;
 use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+/// A window that has given way has room for at least this part of a request: it rests between them.
+const NARROWEST: f64 = 0.25;
+
+/// It is as wide as any other again once it has not had to give way for so long.
+const GIVES_WAY_FOR: Duration = Duration::from_secs(5);
 
 pub(super) struct Window {
     widths: RangeInclusive<usize>,
@@ -22,6 +29,8 @@ struct State {
     under_way: usize,
     last_begun: Instant,
     prompt_replies: VecDeque<Instant>,
+    /// When it last gave way, and the width that it has been allowed since.
+    ceiling: Option<(Instant, f64)>,
 }
 
 /// One request's place in a window, until it is dropped.
@@ -32,7 +41,7 @@ pub(super) struct Slot<'a> {
 
 impl Window {
     pub fn new(widths: RangeInclusive<usize>, prompt: Duration) -> Self {
-        let state = State { under_way: 0, last_begun: Instant::now(), prompt_replies: VecDeque::new() };
+        let state = State { under_way: 0, last_begun: Instant::now(), prompt_replies: VecDeque::new(), ceiling: None };
         Self { widths, prompt, state: state.into(), queue: Default::default(), freed: Notify::new() }
     }
 
@@ -50,10 +59,20 @@ impl Window {
     fn free_slot(&self) -> Option<Slot<'_>> {
         let mut state = self.state.lock();
         state.prompt_replies.retain(|at| at.elapsed() < self.prompt);
-        (state.under_way < self.widths.start() + state.prompt_replies.len()).then(|| {
+        let width = state.ceiling().min((self.widths.start() + state.prompt_replies.len()) as f64);
+        ((state.under_way as f64) < width).then(|| {
             (state.under_way, state.last_begun) = (state.under_way + 1, Instant::now());
             Slot { window: self, begun: state.last_begun }
         })
+    }
+
+    /// Halves its width for another request, which had `begun` then and was held up, unless it has done so meanwhile.
+    pub fn give_way(&self, begun: Instant) {
+        let state = &mut *self.state.lock();
+        if state.ceiling.is_none_or(|(at, _)| at <= begun) {
+            let width = state.ceiling().min(state.under_way.max(*self.widths.start()) as f64);
+            state.ceiling = Some((Instant::now(), NARROWEST.max(width / 2.0)));
+        }
     }
 
     pub fn has_queue(&self) -> bool {
@@ -66,13 +85,32 @@ impl Window {
     }
 }
 
+impl State {
+    fn ceiling(&self) -> f64 {
+        self.ceiling.filter(|(at, _)| at.elapsed() < GIVES_WAY_FOR).map_or(f64::INFINITY, |(_, width)| width)
+    }
+}
+
 impl Slot<'_> {
-    pub fn note_reply(self) {
-        let Window { widths, prompt, state, .. } = self.window;
-        if self.begun.elapsed() < *prompt {
-            let replies = &mut state.lock().prompt_replies;
-            replies.push_front(Instant::now());
-            replies.truncate(widths.end() - widths.start());
+    pub fn begun(&self) -> Instant {
+        self.begun
+    }
+
+    /// In a window that is narrower than one request, it keeps its place for the rest of that one's share of the time.
+    pub async fn note_reply(self) {
+        let (Window { widths, prompt, state, .. }, took) = (self.window, self.begun.elapsed());
+        let width = {
+            let state = &mut *state.lock();
+            if took < *prompt {
+                state.prompt_replies.push_front(Instant::now());
+                state.prompt_replies.truncate(widths.end() - widths.start());
+            }
+            let width = state.ceiling();
+            state.ceiling.iter_mut().for_each(|(_, width)| *width += NARROWEST / width.max(1.0));
+            width
+        };
+        if width < 1.0 {
+            sleep(took.mul_f64(1.0 / width - 1.0).min(GIVES_WAY_FOR)).await;
         }
     }
 }
@@ -88,7 +126,6 @@ impl Drop for Slot<'_> {
 mod tests {
     use super::*;
     use itertools::Itertools;
-    use tokio::time::sleep;
 
     const PROMPT: Duration = Duration::from_secs(5);
 
@@ -97,7 +134,7 @@ mod tests {
         let request = async |_| {
             let slot = window.slot().await;
             sleep(Duration::from_secs(seconds)).await;
-            (slot.begun, slot.note_reply()).0
+            (slot.begun, slot.note_reply().await).0
         };
         let begun = futures::future::join_all((0..count).map(request)).await;
         begun.into_iter().sorted().dedup_with_count().map(|(count, _)| count).collect()
