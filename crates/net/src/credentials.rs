@@ -187,6 +187,11 @@ fn provider() -> Arc<CryptoProvider> {
     // P-384 takes many times the CPU, and a server that has it asks for it, whatever the order here.
     provider.kx_groups.retain(|group| [NamedGroup::X25519, NamedGroup::secp256r1].contains(&group.name()));
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    // AWS-LC uses vector AES only with AVX-512, and `ring` with AVX2. See journal/one-machine.md.
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        provider.cipher_suites = rustls::crypto::ring::DEFAULT_CIPHER_SUITES.to_vec();
+    }
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
