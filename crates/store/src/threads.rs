@@ -8,9 +8,19 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 /// As that of backfill. Such a thread gets a tenth of a core that another wants.
-const BACKGROUND_NICENESS: i32 = 10;
+pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 
+/// For work that waits, and whose callers bound it.
 static BACKGROUND: LazyLock<Pool> = LazyLock::new(|| Pool::new("background", BACKGROUND_NICENESS, Pool::MANY_THREADS));
+
+/// For computing, by [`Background`]. On busy cores a pool starts a thread for nearly every task until it has all that it may,
+/// and each thread's heap takes some MiB. There are enough that a short task seldom waits for long ones.
+static COMPUTING: LazyLock<[Pool; 2]> =
+    LazyLock::new(|| [(); 2].map(|()| Pool::new("background", BACKGROUND_NICENESS, computing_threads())));
+
+fn computing_threads() -> usize {
+    runtime::cores().max(8)
+}
 
 /// Many scans wait at once, but only one for each core computes. Dozens of nice threads would together outweigh a look-up's.
 static SCAN_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(runtime::cores()));
@@ -58,16 +68,22 @@ fn with_scan_permit<T>(work: impl FnOnce() -> T) -> T {
 
 /// Runs work that takes long away from the async threads.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let is_scan = KIND.try_get().is_ok_and(|kind| kind == Background::Scan);
-    uncounted(move || if is_scan { with_scan_permit(work) } else { work() }).await
+    let kind = KIND.try_get().ok();
+    let work = move || if kind == Some(Background::Scan) { with_scan_permit(work) } else { work() };
+    run_in(kind.map(|kind| &COMPUTING[kind as usize]), work).await
 }
 
 /// As [`blocking`], for work that mostly waits. It takes no permit, so a slow disk holds up no scan that computes.
 pub(crate) async fn uncounted<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    run_in(KIND.try_get().ok().map(|_| &*BACKGROUND), work).await
+}
+
+/// Without a pool, it runs in that of the caller's runtime.
+async fn run_in<T: Send + 'static>(pool: Option<&Pool>, work: impl FnOnce() -> T + Send + 'static) -> T {
     let _waiting = runtime::Activity::Pool.begin();
-    let task = match KIND.try_get() {
-        Ok(_) => BACKGROUND.spawn(work),
-        Err(_) => tokio::task::spawn_blocking(work),
+    let task = match pool {
+        Some(pool) => pool.spawn(work),
+        None => tokio::task::spawn_blocking(work),
     };
     match task.await {
         Ok(value) => value,
@@ -83,6 +99,17 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
     use std::sync::{Arc, Barrier};
     use std::time::Duration;
+
+    #[tokio::test]
+    async fn a_burst_of_upkeep_computes_on_few_threads() {
+        let compute = || {
+            std::thread::sleep(Duration::from_millis(10));
+            std::thread::current().id()
+        };
+        let burst = (0..4 * computing_threads()).map(|_| in_background(blocking(compute)));
+        let threads = std::collections::HashSet::<_>::from_iter(futures::future::join_all(burst).await);
+        assert!(threads.len() <= computing_threads(), "{} threads", threads.len());
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn all_scans_may_wait_at_once_but_only_one_for_each_core_computes() {

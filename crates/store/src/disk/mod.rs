@@ -17,12 +17,13 @@ pub(crate) use reading::{ReadError, blames_the_disk, is_short};
 pub use space::Space;
 pub(crate) use writing::Batch;
 
-use crate::threads::uncounted;
+use crate::threads::{BACKGROUND_NICENESS, uncounted};
 use crate::{Strays, chunks::Sums, durable};
 use corvid::B256;
 use health::Health;
 use ledger::{CopyName, Epoch, File, FileId, NodeName, State};
 use parking_lot::Mutex;
+use runtime::Pool;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -83,7 +84,7 @@ pub(crate) struct Disk {
     saved_sums: open::SavedSums,
     loads: loading::Loads,
     /// For look-ups, and for background work.
-    readers: [Arc<Semaphore>; 2],
+    readers: [Pool; 2],
     bulk_writers: Arc<Semaphore>,
     created: Mutex<Vec<CopyName>>,
     damaged: Mutex<BTreeMap<(FileId, CopyName), String>>,
@@ -116,7 +117,7 @@ impl Disk {
             open_copies: open::open_copies(),
             saved_sums: open::saved_sums(),
             loads: loading::Loads::start()?,
-            readers: [READERS; 2].map(|count| Arc::new(Semaphore::new(count))),
+            readers: [0, BACKGROUND_NICENESS].map(|niceness| Pool::new("readers", niceness, READERS)),
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
             created: Mutex::default(),
             damaged: Mutex::default(),

@@ -2,16 +2,15 @@
 
 use super::cached::Miss;
 use super::loading::{BULK_BYTES, Load, MOST_BYTES};
-use super::{Disk, Stored, admitted, cached, direct};
+use super::{Disk, Stored, cached, direct};
 use crate::chunks::{self, Summer, Sums};
 use crate::threads::is_background;
 use bytes::Bytes;
 use corvid::B256;
 use ledger::CopyName;
-use runtime::Activity;
+use runtime::{Activity, Pool};
 use rustix::{buffer::spare_capacity, io::Errno};
 use std::{fs, io, ops::Range, sync::Arc};
-use tokio::sync::Semaphore;
 
 /// The sums of a copy up to this size are not saved: hashing it again costs less than one more file.
 const SMALL_BYTES: u64 = 512 << 10;
@@ -165,10 +164,10 @@ impl Disk {
     /// The hash of whatever is under `name`, read as [`Disk::verify`] reads.
     pub async fn hash(&self, name: CopyName) -> io::Result<B256> {
         let path = self.path(name);
-        admitted(Some(self.readers()), move || Ok(scan_device(&fs::File::open(path)?)?.file_hash())).await
+        self.readers().run(move || Ok(scan_device(&fs::File::open(path)?)?.file_hash())).await
     }
 
-    fn readers(&self) -> &Arc<Semaphore> {
+    fn readers(&self) -> &Pool {
         &self.readers[usize::from(is_background())]
     }
 
@@ -178,15 +177,16 @@ impl Disk {
         work: impl Fn(&Disk, &fs::File) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let disk = self.clone();
-        admitted(Some(self.readers()), move || {
-            let attempt = || work(&disk, &fs::File::open(disk.path(copy.name))?);
-            let result = attempt().or_else(|_| attempt());
-            if let Err(ReadError::Damaged(cause)) = &result {
-                disk.damaged.lock().insert((copy.file, copy.name), cause.clone());
-            }
-            result
-        })
-        .await
+        self.readers()
+            .run(move || {
+                let attempt = || work(&disk, &fs::File::open(disk.path(copy.name))?);
+                let result = attempt().or_else(|_| attempt());
+                if let Err(ReadError::Damaged(cause)) = &result {
+                    disk.damaged.lock().insert((copy.file, copy.name), cause.clone());
+                }
+                result
+            })
+            .await
     }
 
     /// From memory, or else from beside the copy, or else from the copy. The file's hash vouches for them.

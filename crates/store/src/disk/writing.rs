@@ -5,9 +5,9 @@ use super::loading::BULK_BYTES;
 use super::space::Claim;
 use super::{Disk, Stored, admitted};
 use crate::Priority;
-use crate::blocking;
 use crate::chunks::{Summers, Sums};
 use crate::load::Intake;
+use crate::threads::uncounted;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use net::{BATCH_BYTES, Progress, Upload};
@@ -156,7 +156,7 @@ impl Batch {
                 let file_or_folder = file.map_or_else(|| disk.health.writing(0, || fs::File::open(&disk.files)), Ok)?;
                 disk.health.sync(bytes, &file_or_folder)
             };
-            blocking(move || share.into_iter().try_for_each(sync))
+            uncounted(move || share.into_iter().try_for_each(sync))
         });
         try_join_all(syncs).await.map(drop)
     }
