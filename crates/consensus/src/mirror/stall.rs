@@ -48,13 +48,19 @@ impl Consensus {
         loop {
             let unmet = demands.wait_for(|demanded| *demanded > replica.revision());
             let demanded = *unmet.await.expect("the replica has the sender");
-            let is_late = timeout(BEHIND_AFTER, replica.reach(demanded)).await.is_err();
-            if !is_late || self.probe(feeder.into(), demanded).await != Some(false) {
+            let lacks_it_after = async |wait| {
+                timeout(wait, replica.reach(demanded)).await.is_err()
+                    && self.probe(feeder.into(), demanded).await == Some(false)
+            };
+            if !lacks_it_after(BEHIND_AFTER).await {
                 continue;
             }
             let has_it = async |member: String| self.probe(member.clone(), demanded).await?.then_some(member);
             let others = FuturesUnordered::from_iter(self.followers_but(feeder).into_iter().map(has_it));
-            if let Ok(Some(member)) = timeout(BASE_TIMEOUT, others.filter_map(ready).next()).await {
+            // Without the second wait, all mirrors would go to whichever follower is first to apply a heavy request.
+            if let Ok(Some(member)) = timeout(BASE_TIMEOUT, others.filter_map(ready).next()).await
+                && lacks_it_after(BASE_TIMEOUT).await
+            {
                 return member;
             }
         }
