@@ -28,6 +28,9 @@ pub const GROWTH: usize = 4;
 /// A watched window with no more is kept, so that wallets which may be below zero are judged with no second read.
 const KEPT_BYTES: usize = 1 << 20;
 
+/// A question holds no more of one wallet's dips in a window, since its answer may be about few of them.
+const WALLET_DIPS: usize = 1 << 14;
+
 /// One wallet's stakes, and the place of one of its slices.
 type Task<'a> = (&'a [Ownership], usize);
 
@@ -100,23 +103,30 @@ fn seen(tasks: &[Task<'_>], window: &Window, listed: &Listed, threads: usize) ->
     let is_wanted =
         |asset: &Asset, tally| tally != Tally::Transfers || rule_of(listed, &asset.token) == TokenRule::NonFungible;
     let found = share(threads, tasks.chunk_by(|a, b| a.0[0].wallet == b.0[0].wallet), |wallets| {
-        let (mut changes, mut dips, mut summed) = (Changes::default(), Vec::new(), Vec::new());
+        let (mut changes, mut dips, mut summed, mut crowded) = (Changes::default(), Vec::new(), Vec::new(), Vec::new());
         for own in wallets {
             let visit = |changes: &mut Changes| own.iter().try_for_each(|&(_, nth)| window.visit(nth, changes));
             let (wallet, has_blocks) = (own[0].0[0].wallet, changes.read((span.start, true), visit)?);
             summed.extend((!has_blocks).then_some(wallet));
-            overdrafts::find(wallet, &changes, is_wanted, &mut dips);
+            crowded
+                .extend((!overdrafts::find(wallet, &changes, (is_wanted, WALLET_DIPS), &mut dips)).then_some(wallet));
         }
-        Ok::<_, HoldingsError>((dips, summed))
+        Ok::<_, HoldingsError>((dips, summed, crowded))
     });
-    let (dips, summed): (Vec<_>, Vec<_>) = found.into_iter().try_collect()?;
+    let (dips, summed, crowded): (Vec<_>, Vec<_>, Vec<_>) = found.into_iter().try_collect()?;
     let longest = window.contracts.iter().max_by_key(|it| it.len()).filter(|_| window.bytes <= KEPT_BYTES);
     let kept = longest.map(|contracts| Kept {
         slices: tasks.iter().map(|&(stakes, nth)| (stakes[0].wallet, window.slices[nth].2.clone())).collect(),
         want: window.want.clone(),
         contracts: contracts.clone(),
     });
-    Ok(Seen { span, dips: dips.into_iter().kmerge().collect(), summed: summed.concat(), kept })
+    Ok(Seen {
+        span,
+        dips: dips.into_iter().kmerge().collect(),
+        summed: summed.concat(),
+        crowded: crowded.concat(),
+        kept,
+    })
 }
 
 /// None, unless internal transfers are told from others.

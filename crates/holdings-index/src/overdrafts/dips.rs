@@ -32,8 +32,14 @@ pub struct Dip {
     pub lasts: bool,
 }
 
-/// Adds a wallet's dips, in order, in the tallies that are wanted. The zero address is rightly below zero.
-pub fn find(wallet: Address, changes: &Changes, is_wanted: impl Fn(&Asset, Tally) -> bool, dips: &mut Vec<Dip>) {
+/// Adds a wallet's dips, in order, in the tallies that are wanted. If it has more than `most`, it adds none and gives false. The zero
+/// address is rightly below zero.
+pub fn find(
+    wallet: Address,
+    changes: &Changes,
+    (is_wanted, most): (impl Fn(&Asset, Tally) -> bool, usize),
+    dips: &mut Vec<Dip>,
+) -> bool {
     let known = dips.len();
     for (asset, own) in changes.by_asset().filter(|_| wallet != Address::ZERO) {
         for tally in Tally::ALL.into_iter().filter(|&it| own.may_lower(it)) {
@@ -47,8 +53,13 @@ pub fn find(wallet: Address, changes: &Changes, is_wanted: impl Fn(&Asset, Tally
             let dip = |blocks| Dip { wallet, asset: *asset, tally, blocks, depth, lasts: sum.is_negative() };
             dips.extend(blocks.filter(|_| is_wanted(asset, tally)).map(dip));
         }
+        if dips.len() - known > most {
+            dips.truncate(known);
+            return false;
+        }
     }
     dips[known..].sort_unstable();
+    true
 }
 
 /// Those of some dips in `span`, which are in order, that the blocks from `floor` up to it do not cover.

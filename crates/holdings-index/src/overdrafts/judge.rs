@@ -1,7 +1,7 @@
 //! Works out from some wallets' own balances which of them are below zero where that matters.
 
 use super::reads::{Index, Order};
-use super::{Listed, Tally, rule_of};
+use super::{Listed, Scope, Tally, rule_of};
 use crate::definition::{Definition, end_of};
 use crate::{Amount, HoldingsError};
 use accounts::{Detail, Want};
@@ -17,6 +17,7 @@ pub struct Judge<'a> {
     pub listed: &'a Listed,
     /// It is empty for the balances at one block.
     pub period: Span,
+    pub scope: Scope,
 }
 
 /// With the blocks at whose end it has gone below zero or come back.
@@ -30,7 +31,7 @@ pub fn judged_before(definition: &Definition, period: Span, wallet: Address) -> 
 }
 
 impl Judge<'_> {
-    /// Those of the wanted assets in which one of the wallets is overdrawn, in no order. The span and the detail of `want` do not matter.
+    /// Those of the wanted assets of the scope in which one of the wallets is overdrawn, in no order. The span and the detail of `want` do not matter.
     pub async fn overdrawn(self, wallets: Vec<Address>, want: Want) -> Result<Vec<Asset>, HoldingsError> {
         let judged = |wallet| judged_before(self.definition, self.period, wallet);
         let has_edges =
@@ -42,10 +43,10 @@ impl Judge<'_> {
         let mut balances = HashMap::<(Address, Asset), Balance>::default();
         for (mut parts, with_blocks) in [read(Span::new(0, self.period.start), false), read(self.period, has_edges)] {
             while let Some(part) = parts.try_next().await? {
-                let (bytes, listed) = (part.bytes(), self.listed.clone());
+                let (bytes, listed, scope) = (part.bytes(), self.listed.clone(), self.scope);
                 let follow = move || {
                     part.each_wallet(with_blocks, |wallet, changes| {
-                        for (asset, own) in changes.by_asset() {
+                        for (asset, own) in changes.by_asset().filter(|it| scope.has(it.0)) {
                             let (balance, crossings) = balances.entry((wallet, *asset)).or_default();
                             for (block, change) in own.by_block(Tally::under(rule_of(&listed, &asset.token), asset)) {
                                 let before = std::mem::replace(balance, *balance + change);

@@ -50,6 +50,8 @@ pub(crate) struct Seen {
     pub dips: Vec<Dip>,
     /// The wallets that came with totals, so that only their balances at its end were seen.
     pub summed: Vec<Address>,
+    /// Those that have too many dips to list.
+    pub crowded: Vec<Address>,
     /// Unless they are many.
     pub kept: Option<Kept>,
 }
@@ -115,7 +117,7 @@ struct Leads {
     suspects: Vec<(Asset, Address)>,
     /// To be looked back for, each with the span in which they were found.
     dips: Vec<(Span, Vec<Dip>)>,
-    /// Stored sums rest on these wallets' never having been below zero in blocks that were not seen one by one.
+    /// Any of these wallets' balances may be below zero. Their dips are not listed, or stored sums follow blocks that came as totals.
     unseen: Vec<Address>,
 }
 
@@ -169,7 +171,7 @@ impl Watch {
     ) -> Result<BTreeSet<Asset>, HoldingsError> {
         let Some(notes) = self.take(definition) else { return Ok(BTreeSet::new()) };
         let index = Index { accounts, view, is_for_job: false, seen: &notes.seen.clone() };
-        let judge = Judge { index, definition: judged, listed: &self.listed, period };
+        let judge = Judge { index, definition: judged, listed: &self.listed, period, scope };
         let bytes = notes.seen.iter().map(|it| size_of_val(&*it.dips)).sum::<usize>()
             + notes.suspects.iter().map(|it| it.section.len()).sum::<usize>();
         let (own, listed) = ([definition.clone(), judged.clone()], self.listed.clone());
@@ -199,7 +201,6 @@ impl Watch {
             overdrawn.extend(stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await?);
             (suspects, count) = (later.concat(), count * ROUND_GROWTH);
         }
-        overdrawn.retain(|it| scope.has(it));
         Ok(overdrawn)
     }
 }
@@ -217,10 +218,12 @@ impl Notes {
         let tallies = |asset: &Asset| Tally::under(rule_of(listed, &asset.token), asset);
         let matters =
             |asset: &Asset, wallet, tally| scope.has(asset) && tallies(asset).contains(&tally) && is_judged(wallet);
-        let stored = suspects::read(definition, &self.suspects)?.into_iter();
-        leads.suspects.extend(stored.filter(|it| matters(&it.0, it.1, it.2)).map(|it| (it.0, it.1)));
+        suspects::each(definition, &self.suspects, |asset, wallet, tally| {
+            leads.suspects.extend(matters(&asset, wallet, tally).then_some((asset, wallet)));
+        })?;
         let summed = |end| self.seen.iter().filter(move |it| it.span.start < end).flat_map(|it| &it.summed).copied();
-        leads.unseen = summed(self.stored_end).filter(|&it| it != Address::ZERO && is_judged(it)).unique().collect();
+        let unseen = summed(self.stored_end).chain(self.seen.iter().flat_map(|it| &it.crowded).copied());
+        leads.unseen = unseen.filter(|&it| it != Address::ZERO && is_judged(it)).unique().collect();
         let is_kept = self.stored_end == 0 && self.seen.iter().all(|it| it.kept.is_some());
         for Seen { span, dips, .. } in self.seen.iter().map(Arc::as_ref) {
             let is_all = period.is_empty() && *span == Span::new(0, period.end);

@@ -36,27 +36,35 @@ pub fn joined(pieces: &[(Span, [&[u8]; 2])], span: Span) -> Result<Sections, Mal
             section: Bytes::copy_from_slice(both[nth]),
             sources: *sources,
         };
-        Ok(section_of(postings(&pieces.iter().map(excerpt).collect_vec())?, span))
+        let mut all = Vec::new();
+        each_posting(&pieces.iter().map(excerpt).collect_vec(), |asset, posting| all.push((asset, posting)))?;
+        Ok(section_of(all, span))
     };
     Ok([join(0)?, join(1)?])
 }
 
-/// Each with its wallet.
-pub fn read(definition: &Definition, excerpts: &[Excerpt]) -> Result<Vec<(Asset, Address, Tally)>, Malformed> {
-    let suspect = |(asset, posting): (Asset, Posting)| {
-        let number = usize::try_from(posting.amount.as_small()?).ok()?;
-        Some((asset, definition.stakes.get(number / Tally::ALL.len())?.wallet, Tally::ALL[number % Tally::ALL.len()]))
-    };
-    postings(excerpts)?.into_iter().map(suspect).collect::<Option<_>>().ok_or(Malformed)
+/// Gives each with its wallet.
+pub fn each(
+    definition: &Definition,
+    excerpts: &[Excerpt],
+    mut take: impl FnMut(Asset, Address, Tally),
+) -> Result<(), Malformed> {
+    let mut are_sound = true;
+    each_posting(excerpts, |asset, posting| {
+        let number = posting.amount.as_small().and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX);
+        match definition.stakes.get(number / Tally::ALL.len()) {
+            Some(stake) => take(asset, stake.wallet, Tally::ALL[number % Tally::ALL.len()]),
+            None => are_sound = false,
+        }
+    })?;
+    if are_sound { Ok(()) } else { Err(Malformed) }
 }
 
-fn postings(excerpts: &[Excerpt]) -> Result<Vec<(Asset, Posting)>, Malformed> {
-    let mut all = Vec::new();
+fn each_posting(excerpts: &[Excerpt], mut take: impl FnMut(Asset, Posting)) -> Result<(), Malformed> {
     section::merge_with_items(excerpts, |token, own, items| {
-        all.extend(own.iter().map(|&it| (token.into(), it)));
-        all.extend(items.iter().map(|&(id, it)| (Asset::item(token, id), it)));
-    })?;
-    Ok(all)
+        own.iter().for_each(|&it| take(token.into(), it));
+        items.iter().for_each(|&(id, it)| take(Asset::item(token, id), it));
+    })
 }
 
 /// It has each suspect once, at its first block.

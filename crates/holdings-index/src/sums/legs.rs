@@ -213,7 +213,7 @@ impl Legs {
             if changes.read((0, true), visit) != Ok(true) {
                 return Err(Malformed.into());
             }
-            overdrafts::find(wallet, &changes, |_, _| true, &mut dips);
+            overdrafts::find(wallet, &changes, (|_: &_, _| true, usize::MAX), &mut dips);
         }
         Ok(dips)
     }

@@ -151,7 +151,7 @@ async fn with_transactions(transactions: Vec<Vec<Log>>) -> World {
     world
 }
 
-fn log(topic0: [u8; 32], [from, to]: [Address; 2], data: &[u64]) -> Log {
+pub fn log(topic0: [u8; 32], [from, to]: [Address; 2], data: &[u64]) -> Log {
     ([topic0, [0; 32], from.into_word().0, to.into_word().0], data.into())
 }
 

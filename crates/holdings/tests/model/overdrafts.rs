@@ -168,3 +168,18 @@ async fn a_nodes_first_question_about_a_sound_fund_reads_no_leg_that_its_stored_
     assert_eq!(held, Naive::new(&stakes, &transfers).holdings(as_of.block));
     ready(async || world.nodes[0].statement(&as_of, &subject, 40 * 64).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_with_more_dips_than_a_question_holds_is_judged_all_the_same() {
+    let ids =
+        |first: u64| [64, 96 + 32 * 1000, 1000].into_iter().chain(first..first + 1000).chain([1000]).chain([1; 1000]);
+    let batch = |first| marks::log(corvid::token::TRANSFER_BATCH, [wallet(0), wallet(3)], &Vec::from_iter(ids(first)));
+    let mut world = World::new(140, "", false).await;
+    world.ledger.apply(Command::ImportFunds([("small".into(), stakes(4))].into())).unwrap();
+    world.backfill(2).await;
+    let block = world.sim.blocks(corvid::Span::single(128)).next().unwrap();
+    world.follow(vec![crate::echoes::planted(block, vec![(0..17).map(|nth| batch(nth * 1000)).collect()])]).await;
+    let (as_of, subject) = (world.as_of(128, FundsVersion(1)), Subject::Fund("small".into()));
+    let answer = ready(async || world.nodes[0].holdings(&as_of, &subject).await).await;
+    assert_eq!((answer.holdings.len(), answer.warnings.negative_balances), (0, 17_000));
+}

@@ -11,12 +11,13 @@ use itertools::Itertools;
 use ledger::State;
 use std::sync::Arc;
 use store::blocking;
+use tokio::time::Instant;
 
 const WALLETS_PER_READ: usize = 4096;
 
 /// The dips of all its wallets that no earlier blocks cover, in order.
 pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Result<Vec<Dip>, HoldingsError> {
-    let (all, span) = (legs.clone(), legs.span());
+    let (all, span, began) = (legs.clone(), legs.span(), Instant::now());
     let (wallets, floor) = (blocking(move || all.wallets()).await, floor(index.view, span.start, config));
     let find = |some: &[_]| {
         let (legs, some) = (legs.clone(), some.to_vec());
@@ -32,6 +33,10 @@ pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Resu
         .try_concat()
         .boxed()
         .await?;
+    if began.elapsed().as_secs() > 0 {
+        let (seconds, suspects) = (began.elapsed().as_secs_f32(), suspects.len());
+        tracing::debug!(%span, floor, wallets = wallets.len(), suspects, seconds, "a job has looked for wallets below zero");
+    }
     Ok(blocking(move || (suspects.sort_unstable(), suspects).1).await)
 }
 
