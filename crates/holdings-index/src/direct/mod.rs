@@ -38,7 +38,7 @@ const SHARD_BITS: u8 = 16;
 /// How much is worked on at once.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// The stored legs of one window. Summing them takes up to five times as much.
+    /// The stored legs of one window, which are usually as many as a scan may find. Summing them takes up to five times as much.
     pub window_bytes: usize,
     /// A window ends once one wallet has about so many legs in it.
     pub wallet_legs: u64,
@@ -52,7 +52,7 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         Self {
-            window_bytes: runtime::cores().clamp(4, 16) * (32 << 20),
+            window_bytes: accounts::ReadConfig::default().scan_bytes as usize,
             wallet_legs: 1 << 20,
             wallets_per_read: 2048,
             bytes_per_thread: 512 << 10,
