@@ -38,7 +38,15 @@ impl Store for Shelf {
             let (hash, mut all) = (store::file_hash(&bytes), self.0.lock());
             let id = CopyName { seq: all.len() as u64, ..id };
             all.push(bytes.clone());
-            File { id, hash, bytes: bytes.len() as u64, copies: Vec::new(), archived: None, is_original: false }
+            File {
+                id,
+                hash,
+                bytes: bytes.len() as u64,
+                copies: Vec::new(),
+                archived: None,
+                is_original: false,
+                is_lone: false,
+            }
         };
         Ok(files.into_iter().map(put).collect())
     }

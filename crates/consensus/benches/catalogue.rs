@@ -65,6 +65,7 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
         File {
             archived: None,
             is_original: false,
+            is_lone: false,
             id,
             hash: hash_before(span.end + id.seq),
             bytes: 10 << 20,

@@ -129,7 +129,7 @@ impl AccountRuns {
     fn drop_from_each(&mut self, drop: impl Fn(Family, &mut Runs) -> Vec<FileId>) -> Vec<FileId> {
         let families = Vec::from_iter(self.0.keys().copied());
         let dropped = families.into_iter().flat_map(|family| drop(family, &mut self.0[&family])).collect();
-        self.0 = self.0.clone().into_iter().filter(|(_, runs)| !runs.by_id.is_empty()).collect();
+        self.0 = self.0.clone().into_iter().filter(|(_, runs)| !runs.is_empty()).collect();
         dropped
     }
 }
@@ -220,6 +220,16 @@ impl State {
         Ok(())
     }
 
+    /// Follows each step that may leave a [lone](crate::File::is_lone) file unreadable.
+    pub(crate) fn give_up_lone_runs(&mut self) {
+        let mut accounts = self.accounts.clone();
+        let dropped = accounts.drop_from_each(|_, runs| runs.give_up(|id| self.is_forfeit(id)));
+        if !dropped.is_empty() {
+            self.accounts = accounts;
+            self.files.unlist(dropped, self.revision);
+        }
+    }
+
     /// Applies finished work, and returns the files that it replaces.
     pub(crate) fn commit_accounts(
         &mut self,
@@ -231,6 +241,9 @@ impl State {
         if !self.is_indexed(family) {
             return Err(Refusal::Taken);
         }
+        if let Some(file) = work.files().into_iter().find(|&id| self.is_forfeit(id)) {
+            return Err(Refusal::TooFewCopies { file, copies: 0, required: 1 });
+        }
         let before = self.accounts.of(family).clone();
         let run = if let RunWork::Run(run) = &work { Some(run.clone()) } else { None };
         let replaced = self.accounts.0.entry(family).or_default().commit(task, work, &self.log)?;
@@ -240,11 +253,10 @@ impl State {
             return Err(Refusal::Unbalanced(run.reach()));
         }
         if let RunTask::Shard(merge, _) = task {
-            let mut inputs = before.merges[&merge].inputs.iter().map(|input| before.by_id[input].reach());
-            let first = inputs.next().expect("a merge has inputs");
+            let merge = &before.merges[&merge];
             // The merge has not added up, so one of its inputs may have been wrong.
-            if self.accounts.of(family).is_uncovered(Span::single(first.start)) {
-                self.discard_derived(inputs.fold(first, hull));
+            if self.accounts.of(family).is_uncovered(before.by_id[&merge.inputs[0]].cover[0]) {
+                self.discard_derived(before.goal_of(merge).reach());
             }
         }
         Ok(replaced)

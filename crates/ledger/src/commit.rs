@@ -92,6 +92,7 @@ impl State {
         self.check_archived(lease, &files)?;
         for mut file in files {
             file.is_original = lease.task == Task::Workpapers;
+            require!(!file.is_lone || lease.task.allows_lone_files(), "{} is of no first run", file.id);
             let required = self.nodes.copies_required().min(file.copies_wanted());
             for (nth, copy) in file.copies.iter().enumerate() {
                 self.check_receipt(lease, copy)?;

@@ -34,6 +34,11 @@ pub struct File {
     #[serde(deserialize_with = "crate::stored::added_since_0_6")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub is_original: bool,
+    /// It is of a run that only waits to be merged. It needs a single copy, the archive gets none, and its run is given up as
+    /// soon as it cannot be read. See [`Task::allows_lone_files`](crate::Task::allows_lone_files).
+    #[serde(deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub is_lone: bool,
 }
 
 impl File {
@@ -47,8 +52,16 @@ impl File {
 
     /// The copies that it should have on stores. It may keep up to [`COPIES`].
     pub fn copies_wanted(&self) -> usize {
+        if self.is_lone {
+            return 1;
+        }
         let stand_in = self.archive_copy().filter(|_| !self.is_original);
         stand_in.map_or(COPIES, |it| if it.in_bucket { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER })
+    }
+
+    /// Whether its copies on stores must outlive the loss of a zone.
+    pub fn needs_two_zones(&self) -> bool {
+        !self.is_lone && !self.is_in_bucket()
     }
 
     pub fn is_under_replicated(&self, nodes: &Nodes) -> bool {

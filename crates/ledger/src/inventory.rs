@@ -13,6 +13,8 @@ use std::{fmt, sync::Arc};
 pub struct Usage {
     pub files: u64,
     pub bytes: u64,
+    /// Those of them that are in [lone](File::is_lone) files.
+    pub lone_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -24,7 +26,7 @@ pub struct Inventory {
     pub lost: OrdMap<FileId, Loss>,
     /// Those that can be read only from the archive.
     pub uncached: OrdSet<FileId>,
-    /// Those that the archive has yet to get, and their size.
+    /// Those that the archive has yet to get, and their size. It gets no lone file.
     pub unarchived: OrdSet<FileId>,
     pub unarchived_bytes: u64,
     /// Those of them that nothing can make again.
@@ -104,8 +106,9 @@ impl Inventory {
         for copy in &file.copies {
             let usage = self.usage.entry(copy.node.clone()).or_default();
             (usage.files, usage.bytes) = (usage.files + 1, usage.bytes + file.bytes);
+            usage.lone_bytes += u64::from(file.is_lone) * file.bytes;
         }
-        if file.archive_copy().is_none() {
+        if file.archive_copy().is_none() && !file.is_lone {
             self.unarchived.insert(file.id);
             self.unarchived_bytes += file.bytes;
             self.unarchived_originals.extend(file.is_original.then_some(file.id));
@@ -117,6 +120,7 @@ impl Inventory {
         for copy in &file.copies {
             let usage = &mut self.usage[&copy.node];
             (usage.files, usage.bytes) = (usage.files - 1, usage.bytes - file.bytes);
+            usage.lone_bytes -= u64::from(file.is_lone) * file.bytes;
         }
         self.under_replicated -= usize::from(file.is_short_with(self.copies_up(file)));
         self.unarchived_bytes -= self.unarchived.remove(&file.id).map_or(0, |_| file.bytes);

@@ -33,6 +33,11 @@ pub enum Task {
 }
 
 impl Task {
+    /// Only the first runs of the index by account may be [lone](crate::File::is_lone).
+    pub fn allows_lone_files(&self) -> bool {
+        matches!(self, Task::Accounts(_, RunTask::Build))
+    }
+
     fn excludes(&self, other: &Task) -> bool {
         match (self, other) {
             (Task::Tip, Task::Tip) | (Task::Workpapers, Task::Workpapers) => true,

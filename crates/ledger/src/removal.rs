@@ -85,13 +85,19 @@ impl State {
         }
         self.revoke_all_of(name);
         self.nodes.remove(name);
+        self.give_up_lone_runs();
         Ok(())
+    }
+
+    /// Those that must outlive any one node.
+    pub fn kept_files(&self) -> impl Iterator<Item = &File> {
+        self.files.all().values().filter(|file| !file.is_lone)
     }
 
     fn only_copy_on(&self, node: &NodeName) -> Option<String> {
         let trusts_archive = self.record.mended_at.is_none() || !self.rules.doubts_a_mended_archive();
         let is_no_help = |file: &File| trusts_archive && file.archive_copy().is_some() && !self.nodes.is_up(node);
-        let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some() && !is_no_help(file));
+        let mut held = self.kept_files().filter(|file| file.copy_on(node).is_some() && !is_no_help(file));
         let file =
             held.find(|file| file.copies.iter().all(|copy| copy.node == *node || !self.nodes.is_up(&copy.node)))?;
         let is_down = !self.nodes.is_up(node) && self.rules.guards_removals();
@@ -104,7 +110,7 @@ impl State {
         let is_one_of_two = |file: &&File| {
             file.copy_on(node).is_some() && file.copies_up(&self.nodes) == 2 && file.archive_copy().is_none()
         };
-        let file = self.files.all().values().find(is_one_of_two).filter(|_| self.nodes.is_up(node))?;
+        let file = self.kept_files().find(is_one_of_two).filter(|_| self.nodes.is_up(node))?;
         Some(format!("without {node}, file {} would have a single copy that may be read: drain it", file.id))
     }
 

@@ -2,6 +2,8 @@
 //!
 //! They are derived data: they never gate W, and the blocks that no run covers are read from the stored events.
 
+mod lone;
+
 use crate::command::require;
 use crate::{FileId, IngestLog, Refusal, Revision};
 use corvid::{Height, Span};
@@ -85,6 +87,10 @@ pub struct Merge<C> {
     pub shards: OrdMap<u32, FileId>,
     /// Of the shards so far, as they were read back.
     checksum: C,
+    /// Once it has lost a lone input, the blocks and the checksum of all that it began with.
+    #[serde(deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    goal: Option<Arc<Run<C>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +131,10 @@ pub struct Runs<C: Clone> {
     pub merges: OrdMap<MergeId, Merge<C>>,
     /// The start and end of each longest stretch of covered blocks.
     covered: OrdMap<Height, Height>,
+    /// The same for the blocks whose lone runs were given up, until they have others.
+    #[serde(deserialize_with = "crate::stored::added_since_0_7")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    given_up: OrdMap<Height, Height>,
 }
 
 impl<C: Summed> Runs<C> {
@@ -154,7 +164,12 @@ impl<C: Summed> Runs<C> {
 
     pub(crate) fn needs(&self, task: RunTask) -> bool {
         let RunTask::Shard(merge, nth) = task else { return true };
-        self.merges.get(&merge).is_some_and(|merge| nth < merge.shape.shards() && !merge.shards.contains_key(&nth))
+        let merge = self.merges.get(&merge).filter(|merge| !self.is_waiting(merge));
+        merge.is_some_and(|merge| nth < merge.shape.shards() && !merge.shards.contains_key(&nth))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_id.is_empty() && self.given_up.is_empty()
     }
 
     /// Returns the files dropped.
@@ -168,8 +183,8 @@ impl<C: Summed> Runs<C> {
                     shapes.push(input.shape);
                 }
                 require!(shape.is_valid() && !shapes.is_empty() && C::fits(shape, &shapes), "{shape:?} does not fit");
-                let merge = Merge { inputs: inputs.into(), shape, shards: OrdMap::new(), checksum: C::default() };
-                self.merges.insert(now, merge);
+                let (shards, checksum, goal) = Default::default();
+                self.merges.insert(now, Merge { inputs: inputs.into(), shape, shards, checksum, goal });
                 Ok(Vec::new())
             }
             RunChange::Discard(span) => Ok(self.discard_over(span)),
@@ -192,10 +207,11 @@ impl<C: Summed> Runs<C> {
                     if !self.is_uncovered(span) {
                         return Err(Refusal::Taken);
                     }
-                    join(&mut self.covered, span);
+                    self.cover(span);
                 }
+                let dropped = self.hand_to_merge(&run);
                 self.by_id.insert(run.shards[0], Arc::new(run));
-                Ok(Vec::new())
+                Ok(dropped)
             }
             (RunTask::Shard(id, nth), RunWork::Shard(file, checksum)) => {
                 let merge =
@@ -210,50 +226,50 @@ impl<C: Summed> Runs<C> {
 
     /// If the shards do not add up to the inputs, either side may be at fault, so both go.
     fn finish(&mut self, id: MergeId) -> Vec<FileId> {
-        let Merge { inputs, shape, shards, checksum } = self.merges[&id].clone();
-        let mut expected = C::default();
-        inputs.iter().for_each(|input| expected.append(self.by_id[input].checksum));
-        if checksum != expected {
+        let (Merge { inputs, checksum, .. }, run) = (self.merges[&id].clone(), self.goal_of(&self.merges[&id]));
+        if checksum != run.checksum {
             return self.discard(&inputs.iter().copied().collect());
         }
         self.merges.remove(&id);
-        let inputs: Vec<Arc<Run<C>>> = inputs.iter().filter_map(|input| self.by_id.remove(input)).collect();
-        let cover = covered_by(&inputs).into_iter().map(|(start, end)| Span::new(start, end)).collect();
-        self.by_id
-            .insert(shards[&0], Arc::new(Run { cover, shape, shards: shards.values().copied().collect(), checksum }));
-        inputs.iter().flat_map(|input| input.shards.iter().copied()).collect()
+        // Its last shards may have read an input that has been given up since.
+        let holes = Vec::from_iter(run.cover.iter().flat_map(|&span| self.uncovered(span)));
+        holes.into_iter().for_each(|hole| self.cover(hole));
+        self.by_id.insert(run.shards[0], Arc::new(run));
+        inputs.iter().filter_map(|input| self.by_id.remove(input)).flat_map(|input| input.shards.clone()).collect()
+    }
+
+    /// No run has had any block of `span` until now.
+    fn cover(&mut self, span: Span) {
+        join(&mut self.covered, span);
+        lone::cut(&mut self.given_up, span);
     }
 
     /// Drops each run and merge that has a file which `is_gone`. Returns their files.
     pub(crate) fn drop_files(&mut self, is_gone: impl Fn(FileId) -> bool) -> Vec<FileId> {
         let broken = self.by_id.iter().filter(|(_, run)| run.shards.iter().copied().any(&is_gone));
-        let mut dropped = self.discard(&broken.map(|(&id, _)| id).collect());
-        for (id, merge) in self.merges.clone() {
-            if merge.shards.values().copied().any(&is_gone) {
-                self.merges.remove(&id);
-                dropped.extend(merge.shards.values());
-            }
-        }
-        dropped
+        let dropped = self.discard(&broken.map(|(&id, _)| id).collect());
+        [dropped, self.drop_merges(|merge| merge.shards.values().copied().any(&is_gone))].concat()
     }
 
     /// Drops the runs that reach `span`, and their merges. Returns their files.
     pub(crate) fn discard_over(&mut self, span: Span) -> Vec<FileId> {
         let doubted = self.by_id.iter().filter(|(_, run)| !run.cover_in(span).is_empty());
-        self.discard(&doubted.map(|(&id, _)| id).collect())
+        let dropped = self.discard(&doubted.map(|(&id, _)| id).collect());
+        lone::cut(&mut self.given_up, span);
+        [dropped, self.drop_merges(|merge| !merge.goal_in(span).is_empty())].concat()
     }
 
     fn discard(&mut self, runs: &BTreeSet<RunId>) -> Vec<FileId> {
-        let mut dropped = Vec::new();
-        for (id, merge) in self.merges.clone() {
-            if merge.inputs.iter().any(|input| runs.contains(input)) {
-                self.merges.remove(&id);
-                dropped.extend(merge.shards.values());
-            }
-        }
+        let mut dropped = self.drop_merges(|merge| merge.inputs.iter().any(|input| runs.contains(input)));
         runs.iter().filter_map(|id| self.by_id.remove(id)).for_each(|run| dropped.extend(&run.shards));
         self.covered = covered_by(self.by_id.values());
         dropped
+    }
+
+    /// Returns their finished shards. Their inputs stay.
+    fn drop_merges(&mut self, is_dropped: impl Fn(&Merge<C>) -> bool) -> Vec<FileId> {
+        let ids = Vec::from_iter(self.merges.iter().filter(|(_, merge)| is_dropped(merge)).map(|(&id, _)| id));
+        ids.iter().filter_map(|id| self.merges.remove(id)).flat_map(|merge| merge.shards).map(|(_, id)| id).collect()
     }
 }
 

@@ -236,6 +236,9 @@ impl State {
             Command::SetHealth { node, incarnation, health } => {
                 self.nodes.check_current(&node, incarnation)?;
                 self.nodes.get_mut(&node)?.health = health;
+                if !self.nodes.is_up(&node) {
+                    self.give_up_lone_runs();
+                }
             }
             Command::SetVersion { node, incarnation, version } => {
                 self.nodes.check_current(&node, incarnation)?;
@@ -253,6 +256,7 @@ impl State {
                 for (id, name) in copies {
                     self.files.drop_copies(id, |copy| copy.node == node && copy.name == name, self.revision);
                 }
+                self.give_up_lone_runs();
             }
             Command::Regain { node, incarnation, copies } => {
                 self.nodes.check_current(&node, incarnation)?;

@@ -160,8 +160,7 @@ impl State {
                 self.log.make_pending(span, false);
             }
         }
-        let absent = self.inventory().unarchived;
-        let is_absent = |id: FileId| absent.contains(&id);
+        let is_absent = |id: FileId| self.files.get(id).is_some_and(|file| file.archive_copy().is_none());
         let dropped =
             [self.accounts.drop_files(is_absent), self.locator.drop_files(is_absent), self.sums.drop_files(is_absent)];
         self.files.unlist(dropped.concat(), self.revision);

@@ -41,7 +41,7 @@ impl Nodes {
 impl State {
     pub(crate) fn are_apart_enough<'a>(&self, file: &File, copies: impl IntoIterator<Item = &'a FileCopy>) -> bool {
         !self.rules.spreads_over_zones()
-            || file.is_in_bucket()
+            || !file.needs_two_zones()
             || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
     }
 }

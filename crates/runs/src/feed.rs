@@ -8,7 +8,6 @@ use jobs::Stalls;
 use ledger::runs::{RunTask, is_settled};
 use ledger::{IngestLog, NodeName, Segment, State};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +34,8 @@ struct Feed<Family> {
     resume: Height,
     /// For how long each worker has had the same first segment to read.
     stalls: Stalls<(Family, NodeName), Span>,
+    /// For how long each node has been down.
+    absences: Stalls<NodeName, ()>,
 }
 
 impl<I: Index> Upkeep<I> {
@@ -42,7 +43,8 @@ impl<I: Index> Upkeep<I> {
     pub(crate) async fn index_stored(&self, index: &I) {
         let now = Instant::now();
         let recent = (self.ledger.view().log.clone(), now);
-        let mut feed = Feed { old: IngestLog::default(), recent, last_busy: now, resume: 0, stalls: Stalls::default() };
+        let (old, stalls, absences) = Default::default();
+        let mut feed = Feed { old, recent, last_busy: now, resume: 0, stalls, absences };
         loop {
             let (view, started) = (self.ledger.view(), Instant::now());
             let mine = self.look(&mut feed, &view, started);
@@ -84,14 +86,20 @@ impl<I: Index> Upkeep<I> {
         if now - feed.recent.1 >= self.config.patience + held_for {
             feed.old = std::mem::replace(&mut feed.recent, (view.log.clone(), now)).0;
         }
-        let (workers, old) = (&Vec::from_iter(view.workers()), &feed.old);
+        feed.absences.observe(view.nodes.iter().filter(|it| !it.health.up).map(|it| (it.info.name.clone(), ())), now);
+        let (workers, old, absences) = (&Vec::from_iter(view.workers()), &feed.old, &feed.absences);
         let due = |family, blocks| {
-            let is_due = move |&(segment, span): &(&Arc<Segment>, Span)| {
+            schedule::unindexed::<I>(view, family, blocks).filter_map(move |(segment, span)| {
+                let is_given_up = I::runs(view, family).is_given_up(span);
+                // A sealer that is back soon still has the entries, and may be writing them.
+                let sealer = view.files.get(segment.events).and_then(|file| file.copies.first()).map(|it| &it.node);
+                let absence = sealer.filter(|it| !view.nodes.is_up(it)).map(|it| absences.of(it, now));
+                let is_unheld = is_over || !I::was_offered(family, segment) || absence >= Some(self.config.patience);
                 let is_overdue = || self.config.patience.is_zero() || is_settled(old, span);
-                ((is_over || !I::was_offered(family, segment)) && !awaits_compaction(view, segment)) || is_overdue()
-            };
-            let due = schedule::unindexed::<I>(view, family, blocks).filter(is_due);
-            due.filter_map(move |(segment, span)| Some((schedule::indexer(view, workers, segment)?, segment, span)))
+                let is_due = is_given_up || (is_unheld && !awaits_compaction(view, segment)) || is_overdue();
+                let indexer = || schedule::indexer(view, workers, segment, is_given_up || absence.is_some());
+                Some((is_due.then(indexer)??, segment, span))
+            })
         };
         let heads = families.iter().flat_map(|&(family, end)| {
             let first = due(family, Span::new(0, end)).take(WATCHED_SEGMENTS);
@@ -108,6 +116,8 @@ impl<I: Index> Upkeep<I> {
             };
             let is_mine = |&(owner, _, span): &(&NodeName, _, Span)| {
                 let stall = feed.stalls.of(&(family, owner.clone()), now);
+                let is_awaited = I::runs(view, family).is_given_up(span);
+                let patience = if is_awaited { self.config.short_patience() } else { patience };
                 let falls_here = || {
                     let others = jobs::worker_order(view, span.start).into_iter().filter(|&it| it != owner);
                     jobs::falls_to(self.here(), &Vec::from_iter([owner].into_iter().chain(others)), stall, patience)

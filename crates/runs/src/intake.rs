@@ -1,10 +1,10 @@
 //! Holds the entries of the segments that this node seals or reads, and writes them as runs.
 
-use crate::{Batch, Config, Error, Index, LONGEST_REST, Spans, Upkeep, schedule};
+use crate::{Batch, Config, Error, Index, LONGEST_REST, Spans, Upkeep, interim, schedule};
 use corvid::{B256, Span};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledger::runs::{RunTask, is_settled};
+use ledger::runs::{MergeId, RunTask, is_settled};
 use ledger::{Epoch, Grant, Segment, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -71,6 +71,27 @@ struct Waiting<B> {
     batch: B,
     unconfirmed: Option<Unconfirmed>,
     since: Instant,
+    /// Whether it was read from a stored segment.
+    is_fed: bool,
+}
+
+/// Only batches of one kind make a run.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    /// They wait for more while this node seals. Once it has ended, fed ones join them.
+    Sealed,
+    /// They fill a hole, so they wait only for the rest of the feed. A merge that waits for them takes no other blocks.
+    Fed(Option<MergeId>),
+}
+
+impl<B> Waiting<B> {
+    fn kind<I: Index<Batch = B>>(&self, view: &State, may_seal: bool) -> Kind
+    where
+        B: Batch<I::Family>,
+    {
+        let merge = I::runs(view, self.batch.family()).merge_over(self.batch.span());
+        if merge.is_some() || (self.is_fed && may_seal) { Kind::Fed(merge) } else { Kind::Sealed }
+    }
 }
 
 /// One family's batches that a run could have.
@@ -144,7 +165,8 @@ impl<I: Index> Intake<I> {
     }
 
     pub fn add(&self, batch: I::Batch, unconfirmed: Option<Unconfirmed>) {
-        self.held.lock().waiting.push(Waiting { batch, unconfirmed, since: Instant::now() });
+        let (is_fed, since) = (unconfirmed.is_none(), Instant::now());
+        self.held.lock().waiting.push(Waiting { batch, unconfirmed, since, is_fed });
         self.news.notify_one();
     }
 }
@@ -206,10 +228,11 @@ impl<I: Index> Upkeep<I> {
         let (_offers, view) = (Vec::from_iter(offers), self.ledger.view());
         held.sift(&view, self.config.run_weight);
 
-        let is_idle = !held.is_fed && !schedule::may_seal(&view, self.here());
-        let mut ready = BTreeMap::<I::Family, Ready>::new();
+        let may_seal = schedule::may_seal(&view, self.here());
+        let is_idle = !held.is_fed && !may_seal;
+        let mut ready = BTreeMap::<(I::Family, Kind), Ready>::new();
         for it in held.waiting.iter().filter(|it| it.unconfirmed.is_none()) {
-            let ready = ready.entry(it.batch.family()).or_default();
+            let ready = ready.entry((it.batch.family(), it.kind::<I>(&view, may_seal))).or_default();
             ready.batches += 1;
             ready.weight += it.batch.weight();
             ready.heaviest = ready.heaviest.max(it.batch.weight());
@@ -220,14 +243,19 @@ impl<I: Index> Upkeep<I> {
         let is_stuck = writes == 0 && !self.has_room(&held);
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
-        ready.retain(|_, it| is_idle || is_stuck || it.is_late || self.is_full(it, &view, held.ranges));
+        let is_whole = |kind: &Kind| is_idle || (*kind != Kind::Sealed && !held.is_fed);
+        ready.retain(|(_, kind), it| is_whole(kind) || is_stuck || it.is_late || self.is_full(it, &view, held.ranges));
         // A family never waits for another, which may have a run to write for as long as backfill lasts.
-        ready.retain(|family, _| writes < most_writes || held.writing.iter().all(|(other, ..)| other != family));
-        let (family, _) = ready.into_iter().max_by_key(|(_, it)| it.weight)?;
+        let is_free = |family| writes < most_writes || held.writing.iter().all(|(other, ..)| *other != family);
+        ready.retain(|&(family, kind), it| {
+            is_free(family) || (kind != Kind::Sealed && it.weight < self.config.least_run_weight)
+        });
+        let ((family, kind), _) = ready.into_iter().max_by_key(|(_, it)| it.weight)?;
 
         let mut weight = 0;
         let is_taken = |it: &mut Waiting<I::Batch>| {
-            let is_taken = it.unconfirmed.is_none() && it.batch.family() == family && weight < self.config.run_weight;
+            let is_alike = it.batch.family() == family && it.kind::<I>(&view, may_seal) == kind;
+            let is_taken = it.unconfirmed.is_none() && is_alike && weight < self.config.run_weight;
             weight += if is_taken { it.batch.weight() } else { 0 };
             is_taken
         };
@@ -253,7 +281,7 @@ impl<I: Index> Upkeep<I> {
     async fn write(&self, view: View, batches: Vec<I::Batch>) {
         let (family, claims) = (batches[0].family(), Vec::from_iter(batches.iter().map(claim_of)));
         let cover = Spans::union(batches.iter().map(Batch::span).collect());
-        let is_interim = schedule::is_interim::<I>(&view, family, batches.len(), &self.config.merges);
+        let is_interim = interim::is_interim::<I>(&view, family, (&cover, batches.len()), &self.config.merges);
         let owner_bits = if is_interim { 0 } else { store::owner_bits(&view) };
         let writing = async {
             let built = self.compute(move || I::build(&view, cover, batches, owner_bits)).await?;

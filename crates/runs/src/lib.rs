@@ -2,11 +2,12 @@
 //!
 //! A worker's `intake` turns the entries of what it sealed into runs, the `feed` adds what is in nobody's memory, and
 //! `merges` keep their number down. The `schedule` works out from a view what is owed, and `shards` who writes which part of
-//! a merge.
+//! a merge. `interim` says which first runs stay with their writers.
 
 mod error;
 mod feed;
 mod intake;
+mod interim;
 mod merges;
 pub mod schedule;
 pub mod shards;
@@ -208,7 +209,7 @@ impl<I: Index> Upkeep<I> {
         self.ledger.vitals().node()
     }
 
-    /// Stores each shard on the owners of its keys, unless the run [`is_interim`](schedule::is_interim), and commits them.
+    /// Stores each shard on the owners of its keys, unless the run [`is_interim`](interim::is_interim), and commits them.
     async fn publish(
         &self,
         grant: &Grant,

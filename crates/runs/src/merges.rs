@@ -39,7 +39,7 @@ impl<I: Index> Upkeep<I> {
                     view.is_backfilling() || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
                 let last_busy = last_busy.entry(family).or_insert(now);
                 *last_busy = if is_busy { now } else { *last_busy };
-                let is_urgent = I::runs(&view, family).by_id.len() >= self.config.merges.urgent_runs;
+                let is_urgent = schedule::is_urgent::<I>(&view, family, &self.config.merges);
                 let yields = !is_urgent && view.leases.iter().any(|lease| I::yields_to(&lease.task));
                 if yields && now - *last_busy < QUIET_PERIODS_FOR_OTHERS * self.config.quiet {
                     last_yield = now;
@@ -110,7 +110,7 @@ impl<I: Index> Merger<'_, I> {
         let writing = jobs::leased(ledger, I::task(family, RunTask::Shard(merge, nth)), async |grant| {
             let view = ledger.view();
             let runs = I::runs(&view, family);
-            let begun = runs.merges.get(&merge).ok_or(Error::Taken)?;
+            let begun = runs.merges.get(&merge).filter(|begun| !runs.is_waiting(begun)).ok_or(Error::Taken)?;
             let inputs = Vec::from_iter(begun.inputs.iter().map(|input| runs.by_id[input].cover[0]));
             let built = self.index.merge(&view, family, begun, nth).await;
             drop(view);

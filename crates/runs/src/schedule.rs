@@ -1,6 +1,6 @@
 //! Works out from a view what an index still owes: the segments that lack a run, and the runs to merge.
 
-use crate::{Index, overlap};
+use crate::{Index, interim, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span, ends_on_checkpoint};
 use ledger::runs::{Run, RunId, Shape, Summed};
 use ledger::{NodeName, Segment, State, Task};
@@ -25,9 +25,6 @@ const EMPTY_WEIGHT: u64 = 1024;
 
 /// A run with so many bits has more shards than any cluster has ranges of keys, and so has them for its size.
 pub const LARGE_SHARD_BITS: u8 = 6;
-
-/// So many times the runs that a merge needs must follow an interim one. They may be larger than it.
-const INTERIM_MARGIN: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MergePolicy {
@@ -79,12 +76,13 @@ pub fn awaits_compaction(view: &State, segment: &Segment) -> bool {
 
 /// The [`holes`], and the shards of large merges that are due or begun.
 ///
-/// The tip's small runs are being merged all the time, and do not count.
+/// The tip's small runs are being merged all the time, and do not count. Any merge of a lone run does.
 pub fn backlog<I: Index>(view: &State, policy: &MergePolicy) -> u64 {
     let shards = I::families(view).into_iter().map(|(family, _)| {
         let runs = I::runs(view, family);
         let is_large = |inputs: &[RunId]| {
             inputs.iter().map(|id| runs.by_id[id].checksum.entries()).sum::<u64>() > policy.large_entries
+                || inputs.iter().any(|id| view.is_lone(&runs.by_id[id]))
         };
         let begun = runs.merges.values().map(|merge| (merge.inputs.to_vec(), merge.shape, merge.shards.len()));
         let merges = begun.chain(next_merge::<I>(view, family, 0, policy).map(|(inputs, shape)| (inputs, shape, 0)));
@@ -92,6 +90,12 @@ pub fn backlog<I: Index>(view: &State, policy: &MergePolicy) -> u64 {
         large.map(|(_, shape, done)| u64::from(shape.shards()) - done as u64).sum::<u64>()
     });
     holes::<I>(view) + shards.sum::<u64>()
+}
+
+/// Whether its merges take no rest and yield to nothing: its runs are many, or some have a single copy until then.
+pub fn is_urgent<I: Index>(view: &State, family: I::Family, policy: &MergePolicy) -> bool {
+    let runs = &I::runs(view, family).by_id;
+    runs.len() >= policy.urgent_runs || runs.values().any(|run| view.is_lone(run))
 }
 
 /// Whether no merge is due or begun, however small.
@@ -122,18 +126,19 @@ pub fn unindexed_events<I: Index>(view: &State) -> u64 {
 }
 
 /// The worker that sealed a segment, and so knows whether its entries are in memory. Failing that, a holder, or any one.
-pub fn indexer<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -> Option<&'a NodeName> {
+///
+/// What `is_lost` with one node has few other holders, so all workers share it.
+pub fn indexer<'a>(
+    view: &'a State,
+    workers: &[&'a NodeName],
+    segment: &Segment,
+    is_lost: bool,
+) -> Option<&'a NodeName> {
+    if is_lost {
+        return workers.iter().copied().min_by_key(|worker| jobs::scatter((segment.span().start, worker)));
+    }
     let holder = view.workers_with(segment.events).next();
     holder.or(workers.get((segment.events.epoch.0 as usize).checked_rem(workers.len())?).copied())
-}
-
-/// Whether so many runs will follow one of so many `segments` that it is sure to be merged.
-///
-/// It then stays with its writer, from whom the merge reads it. That sends its bytes twice, and not three times.
-pub fn is_interim<I: Index>(view: &State, family: I::Family, segments: usize, policy: &MergePolicy) -> bool {
-    let needed = (INTERIM_MARGIN * policy.growth as usize + 1) * segments;
-    let unindexed = unindexed::<I>(view, family, Span::new(0, view.log.frontier));
-    owner_bits(view) > 0 && view.log.pending.len() + unindexed.take(needed).count() >= needed
 }
 
 /// The fewest runs that are merged while more are coming. That leaves too few large ones for another merge, if it can.
@@ -160,9 +165,19 @@ fn inputs_for(mut entries: Vec<u64>, still_grows: f64, policy: &MergePolicy) -> 
     (first_runs as usize / policy.growth.saturating_sub(2).max(1) as usize).clamp(MANY_RUNS, MOST_INPUTS)
 }
 
-/// The smallest runs that are worth merging, or the oldest of those if they need several merges. While more are coming, `least`
-/// is above zero.
+/// The merge that is due. While more runs are coming, `least` is above zero.
 pub fn next_merge<I: Index>(
+    view: &State,
+    family: I::Family,
+    least: usize,
+    policy: &MergePolicy,
+) -> Option<(Vec<RunId>, Shape)> {
+    let leftovers = || interim::leftovers::<I>(view, family, policy).filter(|_| least == 0);
+    worthwhile_merge::<I>(view, family, least, policy).or_else(leftovers)
+}
+
+/// The smallest runs that are worth merging, or the oldest of those if they need several merges.
+fn worthwhile_merge<I: Index>(
     view: &State,
     family: I::Family,
     least: usize,

@@ -1,6 +1,6 @@
 //! Works out from a view which workers write each shard of a merge, in which order, and how many at once.
 
-use crate::schedule::LARGE_SHARD_BITS;
+use crate::schedule::{self, LARGE_SHARD_BITS};
 use crate::{Config, Index, LONGEST_REST};
 use jobs::Stalls;
 use ledger::runs::{MergeId, RunTask, Shape};
@@ -79,8 +79,8 @@ impl<'a, I: Index> OpenShards<'a, I> {
         let (mut open, mut progress) = (Vec::new(), Vec::new());
         for (family, _) in I::families(view) {
             let runs = I::runs(view, family);
-            let is_urgent = runs.by_id.len() >= config.merges.urgent_runs;
-            for (&merge, begun) in &runs.merges {
+            let is_urgent = schedule::is_urgent::<I>(view, family, &config.merges);
+            for (&merge, begun) in runs.merges.iter().filter(|(_, begun)| !runs.is_waiting(begun)) {
                 let (shape, outsize) = (begun.shape, outsize_shards::<I>(view, family, begun.shape));
                 progress.push(((merge, None), begun.shards.len()));
                 for nth in (0..shape.shards()).filter(|nth| !begun.shards.contains_key(nth)) {

@@ -42,6 +42,8 @@ pub trait Store: Send + Sync {
     }
 
     /// A bulk [`Store::put`] of files that will soon be replaced. Beside a bucket, only the writer's own store gets them.
+    ///
+    /// Where the ledger allows it and that store has room, they are [lone](File::is_lone), whatever the archive.
     async fn put_interim(&self, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
         self.put(files, Priority::Bulk).await
     }
@@ -60,6 +62,8 @@ pub trait Store: Send + Sync {
     }
 
     /// The files on `holder` of which no other copy can be read whole. It reads them all, however long that takes.
+    ///
+    /// Lone files do not count.
     async fn last_copies_on(&self, _holder: &NodeName) -> Vec<FileId> {
         Vec::new()
     }

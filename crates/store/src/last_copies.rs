@@ -7,7 +7,7 @@ use crate::disk::Stored;
 use crate::node::Local;
 use crate::placement::stores_with;
 use futures::{Stream, StreamExt, future::join_all, stream};
-use ledger::{File, FileId, NodeName};
+use ledger::{File, FileId, NodeName, State};
 use net::Call;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,8 +71,8 @@ impl Local {
 
     /// See [`crate::Store::last_copies_on`].
     pub async fn last_copies_on(&self, holder: &NodeName) -> Vec<FileId> {
-        let files = self.ledger.view().files.all().clone();
-        let held = files.values().filter(|file| file.copy_on(holder).is_some());
+        let state = State::clone(&self.ledger.view());
+        let held = state.kept_files().filter(|file| file.copy_on(holder).is_some());
         let held = Vec::from_iter(held.map(|file| (file, std::slice::from_ref(holder))));
         let whole = self.whole_elsewhere(&held).await;
         let view = self.ledger.view();

@@ -48,6 +48,7 @@ impl Store for MemoryStore {
                 copies: self.receipts(id),
                 archived: None,
                 is_original: false,
+                is_lone: false,
             };
             match *self.files.lock().entry(id).or_insert(bytes.clone()) == bytes {
                 true => Ok(file),

@@ -78,7 +78,7 @@ impl dyn Store {
                     match alike[0].0 {
                         Placement::Near => self.put(files, priority),
                         Placement::Keyed(key) => self.put_keyed(key, files),
-                        Placement::Interim => self.put_interim(files),
+                        Placement::Interim | Placement::Lone => self.put_interim(files),
                     }
                     .await
                 },

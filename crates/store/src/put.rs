@@ -42,6 +42,8 @@ pub(crate) enum Placement {
     Near,
     Keyed(u64),
     Interim,
+    /// What [`Placement::Interim`] becomes if it [may](Local::may_be_lone).
+    Lone,
 }
 
 /// Files and their bytes, on the way to stores.
@@ -161,7 +163,10 @@ impl Local {
         }
         let (parcel, sums) = pack(files, priority, self.config.slack);
         let lease = parcel.copies[0].name.epoch;
+        let is_lone = placement == Placement::Interim && self.may_be_lone(lease, parcel.size());
+        let placement = if is_lone { Placement::Lone } else { placement };
         let mut set = match placement {
+            Placement::Lone => vec![self.name().clone()],
             Placement::Keyed(key) => names(Owners::among(&self.ledger.view().nodes).of(key)).cloned().collect(),
             _ if parcel.is_large() => self.choose_set(lease, parcel.size()).await,
             _ => self.usual_set(),
@@ -186,6 +191,7 @@ impl Local {
                 copies: receipts.iter().map(replica).collect(),
                 archived: archived.get::<usize>(nth).copied(),
                 is_original: false,
+                is_lone,
             }
         };
         Ok(parcel.copies.iter().enumerate().map(file).collect())

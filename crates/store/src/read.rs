@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledger::{ArchiveCopy, File, NodeName};
 use net::Transfer;
 use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The wait before another copy is tried beside one that has not answered, plus a microsecond for every
 /// [`HEDGE_BYTES_PER_MICROSECOND`].
@@ -72,7 +72,12 @@ impl Local {
                 let read = match source {
                     Source::Store(holder) => {
                         let transfer = Transfer::default();
-                        transfer.progress.unless_stalled(limit, self.read_from(holder, range, &transfer)).await
+                        let read = transfer.progress.unless_stalled(limit, self.read_from(holder, range, &transfer));
+                        tokio::select! {
+                            biased;
+                            () = self.until_given_up(&holder.node), if file.is_lone => Some(Err("it is down".into())),
+                            read = read => read,
+                        }
                     }
                     // Boxed, since most reads never need its large future.
                     Source::Archive(archived, copy) => {
@@ -103,6 +108,14 @@ impl Local {
         };
         causes.extend(sources.is_empty().then(|| "every copy is lost".to_owned()));
         Err(StoreError::Unreadable { file: file.id, cause: causes.join("; ") })
+    }
+
+    /// Ends once the ledger lists another node as down, and so has given up its lone files. To wait for one would only keep
+    /// the caller from the events, or from the run that has taken its place.
+    async fn until_given_up(&self, holder: &NodeName) {
+        while holder == self.name() || self.ledger.view().nodes.is_up(holder) {
+            sleep(HEDGE_AFTER).await;
+        }
     }
 
     /// Best first. Repair may have added copies since the caller's view, and a node listed as down may be back.

@@ -57,12 +57,13 @@ pub fn check_step(
     }
 }
 
-/// Whether readable runs of each family cover every settled block.
+/// Whether readable runs of each family cover every settled block, and none of them is lone.
 pub fn is_whole(state: &State) -> bool {
     state.families().into_keys().map(|family| state.accounts.of(family)).all(|runs| {
         let mut shards = runs.by_id.values().flat_map(|run| &run.shards);
         runs.uncovered(Span::new(0, state.log.frontier)).next().is_none()
             && shards.all(|&shard| state.file_loss(shard).is_none())
+            && !runs.by_id.values().any(|run| state.is_lone(run))
     })
 }
 

@@ -236,11 +236,17 @@ impl Store for Node {
                 copies,
                 archived: None,
                 is_original: false,
+                is_lone: false,
             };
             assert!(self.world.files.lock().insert(id, bytes).is_none(), "the name {id} is used twice");
             file
         };
         Ok(files.into_iter().map(put).collect())
+    }
+
+    async fn put_interim(&self, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
+        let lone = |file: File| File { is_lone: true, copies: file.copies.iter().take(1).cloned().collect(), ..file };
+        Ok(self.put(files, Priority::Bulk).await?.into_iter().map(lone).collect())
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {

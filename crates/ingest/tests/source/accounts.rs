@@ -16,11 +16,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use store::{MemoryStore, Priority, Store, StoreError};
 
-const NEVER: Duration = Duration::from_secs(3600);
-const BLOCKS: u64 = 1024;
+pub const NEVER: Duration = Duration::from_secs(3600);
+pub const BLOCKS: u64 = 1024;
 
 /// A run for each segment, and no merges.
-fn unmerged() -> UpkeepConfig {
+pub fn unmerged() -> UpkeepConfig {
     UpkeepConfig { run_weight: 1, quiet: NEVER, patience: NEVER, ..accounts::upkeep_config(1) }
 }
 
@@ -36,7 +36,7 @@ fn run(rig: &Rig, config: UpkeepConfig, store: &Arc<MemoryStore>) {
 }
 
 /// Sixteen segments.
-async fn history() -> Rig {
+pub async fn history() -> Rig {
     let mut rig = Rig::new(1, &format!("block_time_ms = 3_600_000\nhistory_blocks = {BLOCKS}")).await;
     (rig.sizes.range_events, rig.sizes.least_range_events) = (500, 500);
     rig
@@ -47,7 +47,7 @@ fn apart(rig: &Rig) -> Arc<MemoryStore> {
     MemoryStore::new(rig.ledger.clone())
 }
 
-fn covers(view: &State, end: u64) -> bool {
+pub fn covers(view: &State, end: u64) -> bool {
     let is_whole = |family| view.accounts.of(family).uncovered(Span::new(0, end)).next().is_none();
     view.log.watermark_end() >= end && view.families().into_keys().all(is_whole)
 }
@@ -62,7 +62,7 @@ fn is_at_rest(view: &State) -> bool {
 }
 
 /// Each run has exactly the legs that the chain has in its blocks.
-async fn holds_the_chains_legs(rig: &Rig, store: &MemoryStore, view: &State) {
+pub async fn holds_the_chains_legs(rig: &Rig, store: &MemoryStore, view: &State) {
     for (family, runs) in view.accounts.iter() {
         let version = if let Family::Undecoded(version) = family { version } else { view.decoders.active };
         let (decoders, mut count) = ([segment::Decoder::of(&view.decoders, version).unwrap()], 0);

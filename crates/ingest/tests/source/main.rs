@@ -10,6 +10,7 @@ mod events;
 mod floods;
 mod links;
 mod locator;
+mod lone_runs;
 mod names;
 mod rig;
 mod salvage;

@@ -132,6 +132,7 @@ fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -
         copies: copies.into_iter().map(replica).collect(),
         archived: None,
         is_original: false,
+        is_lone: false,
     });
     Files { by_id, bytes, last_unlisted, reader_floor, ..Files::default() }
 }

@@ -227,6 +227,7 @@ impl Fixture {
             bytes: 100,
             archived: archived(id),
             is_original: false,
+            is_lone: false,
             copies: NODES.map(|on| self.receipt(on, id)).into(),
         };
         ids.into_iter().map(file).collect()

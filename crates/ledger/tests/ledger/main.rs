@@ -12,6 +12,7 @@ mod files;
 mod fixture;
 mod leases;
 mod locator;
+mod lone_runs;
 mod merkle;
 mod numbering;
 mod random;

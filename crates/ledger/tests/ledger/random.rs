@@ -81,7 +81,8 @@ fn check_inventory(state: &State) {
     assert!(inventory.lost.into_iter().eq(files().filter_map(|file| Some((file.id, file.loss(&state.nodes)?)))));
     for name in state.nodes.iter().map(|node| &node.info.name) {
         let held = || files().filter(|file| file.copy_on(name).is_some());
-        let usage = ledger::Usage { files: held().count() as u64, bytes: held().map(|file| file.bytes).sum() };
+        let usage =
+            ledger::Usage { files: held().count() as u64, bytes: held().map(|file| file.bytes).sum(), lone_bytes: 0 };
         assert_eq!(inventory.usage.get(name).copied().unwrap_or_default(), usage);
     }
     let lost = state.log.segments.values().filter_map(|it| Some((it.span(), state.segment_loss(it)?)));

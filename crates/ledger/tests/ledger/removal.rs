@@ -35,6 +35,7 @@ fn archive_a_piece(ledger: &mut Fixture) -> FileId {
         copies: NODES.map(|on| ledger.receipt(on, id)).into(),
         archived: None,
         is_original: false,
+        is_lone: false,
     };
     let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
     ledger.run(Command::Commit { epoch: archiver.epoch, files: vec![file], work }).unwrap();

@@ -39,6 +39,7 @@ fn take(fixture: &mut Fixture, parts: &[&[Piece]]) -> (Vec<FileId>, Command) {
         copies: ["a", "b", "c"].map(|node| fixture.receipt(node, id)).into(),
         archived: None,
         is_original: false,
+        is_lone: false,
     };
     let files = ids.iter().map(file).collect();
     (ids, Command::Commit { epoch: holder.epoch, files, work: Work::Sums(parts) })

@@ -23,7 +23,15 @@ fn store_on(ledger: &mut Fixture, stores: &[&str]) -> Result<FileId, Refusal> {
     let writer = ledger.acquire(Task::Archive);
     let id = writer.name();
     let copies = stores.iter().map(|store| ledger.receipt(store, id)).collect();
-    let files = vec![File { id, hash: Default::default(), bytes: 1, copies, archived: None, is_original: false }];
+    let files = vec![File {
+        id,
+        hash: Default::default(),
+        bytes: 1,
+        copies,
+        archived: None,
+        is_original: false,
+        is_lone: false,
+    }];
     let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
     let committed = ledger.run(Command::Commit { epoch: writer.epoch, files, work });
     ledger.run(Command::Revoke(writer.epoch)).unwrap();

@@ -8,7 +8,7 @@ use crate::StoreError;
 use crate::disk::Disk;
 use crate::node::Local;
 use crate::placement::write_order;
-use ledger::{COPIES, COPIES_BESIDE_FOLDER, FailureDomain, Node, NodeName, State};
+use ledger::{COPIES, COPIES_BESIDE_FOLDER, Epoch, FailureDomain, Node, NodeName, State};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,6 +24,9 @@ const UNLISTED: f64 = 0.05;
 /// Backfill waits at the first of these, so that its indexes still find room. What is left after the second is for the tip.
 const BACKFILL_BRIM: f64 = 0.9;
 const BRIM: f64 = 0.95;
+
+/// What a store's lone files may take of its room. They cannot be evicted, and their merges need room too.
+const LONE: f64 = 0.25;
 
 /// The share of the stores' room that a backfill must have filled before its final size is estimated.
 const LEAST_SAMPLE: f64 = 0.02;
@@ -56,6 +59,18 @@ impl Local {
         let room: f64 = stores.map(|it| FULL * it.lasting_bytes().unwrap_or(u64::MAX) as f64).sum();
         let bytes = view.files.bytes as f64;
         bytes >= LEAST_SAMPLE * room && 2.0 * bytes > room * stored_share(view)
+    }
+
+    /// Whether the ledger takes [lone](ledger::File::is_lone) files under `lease`, and the store that would get so many
+    /// `bytes` of them has room.
+    pub(crate) fn may_be_lone(&self, lease: Epoch, bytes: u64) -> bool {
+        let view = self.ledger.view();
+        let has_room = |store: &&Node| {
+            let held = view.inventory().usage.get(&store.info.name).map_or(0, |usage| usage.lone_bytes);
+            stays_under(LONE, store, held + bytes)
+        };
+        view.leases.get(lease).is_some_and(|lease| lease.task.allows_lone_files())
+            && write_order(std::slice::from_ref(self.name()), self.name(), &view.nodes).first().is_some_and(has_room)
     }
 
     /// Up to three stores that have room for `bytes`, those of `set` first.

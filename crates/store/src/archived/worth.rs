@@ -126,14 +126,29 @@ mod tests {
         let (view, id) = (ledger.view(), FileId { epoch: Default::default(), seq: 0 });
         let class = |holders: &[&str]| {
             let copies = holders.iter().map(|&node| FileCopy { node: node.into(), incarnation, name: id }).collect();
-            let file = File { id, hash: Default::default(), bytes: 1, copies, archived: None, is_original: false };
+            let file = File {
+                id,
+                hash: Default::default(),
+                bytes: 1,
+                copies,
+                archived: None,
+                is_original: false,
+                is_lone: false,
+            };
             Kinds::of(&view).worth(&"a1".into(), &file, 0).class
         };
         assert_eq!([class(&["a1"]), class(&["c1"])], [Class::Index; 2]);
         assert_eq!([class(&["b1"]), class(&["a1", "b1"])], [Class::IndexInSecondZone; 2]);
         assert_eq!([class(&["a1", "a2"]), class(&["a1", "a2", "b1"]), class(&["b1", "c1"])], [Class::SpareIndex; 3]);
-        let original =
-            File { id, hash: Default::default(), bytes: 9, copies: vec![], archived: None, is_original: true };
+        let original = File {
+            id,
+            hash: Default::default(),
+            bytes: 9,
+            copies: vec![],
+            archived: None,
+            is_original: true,
+            is_lone: false,
+        };
         assert!(Kinds::of(&view).worth(&"a1".into(), &original, 0).class > Class::Index);
         assert!(Class::SpareIndex < Class::Events && Class::RecentEvents < Class::IndexInSecondZone);
     }

@@ -34,6 +34,9 @@ impl Local {
             false => set,
         };
         let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);
+        if placement == Placement::Lone {
+            return Ok((on_stores(1, Vec::new()).await?, Vec::new()));
+        }
         let is_passed_over = |it: &Archived| {
             it.is_troubled() && self.config.slack.is_zero() && !is_crowded && !(is_for_cache && it.is_replying())
         };

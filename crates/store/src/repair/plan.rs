@@ -238,7 +238,7 @@ impl RepairPlanner {
         let crowded = staying.iter().copied().max_by_key(|node| zone_mates(node, staying.iter().copied()));
         let up = staying.iter().filter(|node| node.health.up).count();
         let are_apart_with = |added: Option<&Node>| {
-            file.is_in_bucket()
+            !file.needs_two_zones()
                 || self.nodes.are_apart_enough(names(&staying).chain(added.map(|store| &store.info.name)))
         };
         let (add, drop) = if staying.len() < file.copies_wanted() {

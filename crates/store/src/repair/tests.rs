@@ -46,8 +46,15 @@ impl Model {
         let epoch = self.acquire(&stores[0], Task::Archive).epoch;
         let id = CopyName { epoch, seq: 0 };
         let copies = stores.iter().map(|store| self.receipt(store, id)).collect();
-        let files =
-            vec![File { id, hash: Default::default(), bytes: FILE_BYTES, copies, archived: None, is_original: false }];
+        let files = vec![File {
+            id,
+            hash: Default::default(),
+            bytes: FILE_BYTES,
+            copies,
+            archived: None,
+            is_original: false,
+            is_lone: false,
+        }];
         let change = ledger::query_log::Change { piece: Some((id, Default::default())), ..Default::default() };
         self.apply(Command::Commit { epoch, files, work: Work::QueryLog(change.into()) });
     }

@@ -8,6 +8,7 @@ mod faults;
 mod healing;
 mod last_copies;
 mod links;
+mod lone;
 mod placement;
 mod refilling;
 mod regaining;

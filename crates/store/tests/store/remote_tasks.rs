@@ -84,6 +84,7 @@ async fn holders_with(
         copies: copies.collect(),
         archived: None,
         is_original: false,
+        is_lone: false,
     };
     assert_eq!(store::holders(&view.nodes, &file).len(), 3);
     let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [silence; 2]);

@@ -57,6 +57,7 @@ impl Run {
             copies: Vec::new(),
             archived: None,
             is_original: false,
+            is_lone: false,
         };
         let (listed, shelf) = (shards.iter().enumerate().map(file).collect(), Arc::new(Shelf(shards, 0.into())));
         Self { shape, files: Files::new(shelf.clone(), 1 << 20), shelf, listed }

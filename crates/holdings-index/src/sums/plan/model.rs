@@ -140,7 +140,7 @@ impl Cluster {
             let copy =
                 |it: &ledger::Node| FileCopy { node: it.info.name.clone(), incarnation: it.incarnation, name: id };
             let copies = self.state.nodes.iter().take(ledger::COPIES).map(copy).collect();
-            File { id, hash: Default::default(), bytes, copies, archived: None, is_original: false }
+            File { id, hash: Default::default(), bytes, copies, archived: None, is_original: false, is_lone: false }
         };
         let files = (0..).zip(sizes).map(file).collect_vec();
         self.apply(Command::Commit { epoch, work: work(files.iter().map(|it| it.id).collect()), files });
