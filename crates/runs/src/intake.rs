@@ -78,10 +78,11 @@ struct Waiting<B> {
 /// Only batches of one kind make a run.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
-    /// They wait for more while this node seals. Once it has ended, fed ones join them.
-    Sealed,
-    /// They fill a hole, so they wait only for the rest of the feed. A merge that waits for them takes no other blocks.
-    Fed(Option<MergeId>),
+    /// History's, which wait for more while this node seals. Once it has ended, the others join them.
+    Bulk,
+    /// They fill a hole, or are the tip's, which compaction may also bring to another node. The ledger would then refuse a whole
+    /// run for their sake. So they wait only for the rest of the feed. A merge that waits for them takes no other blocks.
+    Prompt(Option<MergeId>),
 }
 
 impl<B> Waiting<B> {
@@ -89,8 +90,10 @@ impl<B> Waiting<B> {
     where
         B: Batch<I::Family>,
     {
-        let merge = I::runs(view, self.batch.family()).merge_over(self.batch.span());
-        if merge.is_some() || (self.is_fed && may_seal) { Kind::Fed(merge) } else { Kind::Sealed }
+        let span = self.batch.span();
+        let merge = I::runs(view, self.batch.family()).merge_over(span);
+        let is_apart = may_seal && (self.is_fed || span.start >= view.log.history_end);
+        if is_apart || merge.is_some() { Kind::Prompt(merge) } else { Kind::Bulk }
     }
 }
 
@@ -243,12 +246,12 @@ impl<I: Index> Upkeep<I> {
         let is_stuck = writes == 0 && !self.has_room(&held);
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
-        let is_whole = |kind: &Kind| is_idle || (*kind != Kind::Sealed && !held.is_fed);
+        let is_whole = |kind: &Kind| is_idle || (*kind != Kind::Bulk && !held.is_fed);
         ready.retain(|(_, kind), it| is_whole(kind) || is_stuck || it.is_late || self.is_full(it, &view, held.ranges));
         // A family never waits for another, which may have a run to write for as long as backfill lasts.
         let is_free = |family| writes < most_writes || held.writing.iter().all(|(other, ..)| *other != family);
         ready.retain(|&(family, kind), it| {
-            is_free(family) || (kind != Kind::Sealed && it.weight < self.config.least_run_weight)
+            is_free(family) || (kind != Kind::Bulk && it.weight < self.config.least_run_weight)
         });
         let ((family, kind), _) = ready.into_iter().max_by_key(|(_, it)| it.weight)?;
 

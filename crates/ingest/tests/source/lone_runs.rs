@@ -1,7 +1,7 @@
-//! First runs with a single copy, whose store is lost in the middle of their merge.
+//! First runs during a backfill: lone ones whose store is lost in the middle of their merge, and the tip's.
 
 use crate::accounts::{BLOCKS, NEVER, covers, history, holds_the_chains_legs, unmerged};
-use crate::rig::{Rig, node};
+use crate::rig::{HISTORY, Rig, node};
 use accounts::{Family, Upkeep, UpkeepConfig};
 use bytes::Bytes;
 use corvid::Span;
@@ -105,4 +105,17 @@ async fn lost_runs_are_rebuilt_at_once_their_merge_keeps_its_shard_and_none_stay
     let view = rig.until("owed nothing", |view| covers(view, BLOCKS) && accounts::backlog(view) == 0).await;
     assert!(view.files.all().values().all(|file| !file.is_lone));
     holds_the_chains_legs(&rig, &rig.store, &view).await;
+}
+
+#[tokio::test]
+async fn the_tips_legs_do_not_wait_in_a_run_of_history() {
+    let rig = Rig::live(1).await;
+    let checkpoints = vec![rig.sim.checkpoint(HISTORY - 1)];
+    rig.ledger.apply(Command::Settle { checkpoints, cuts: vec![64] }).unwrap();
+    let _first_range = Grant::acquire(&(rig.ledger.clone() as Arc<dyn Ledger>), None).await.unwrap();
+    let config = UpkeepConfig { run_weight: 1 << 40, longest_wait: NEVER, ..unmerged() };
+    let accounts = Some(Upkeep::start(config, rig.ledger.clone(), rig.store.clone()));
+    Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
+    let view = rig.until("wrote a run", |view| !view.accounts.of(BALANCES).by_id.is_empty()).await;
+    assert!(view.accounts.of(BALANCES).is_uncovered(Span::new(0, HISTORY)));
 }
