@@ -40,7 +40,9 @@ impl<I: Index> Upkeep<I> {
                 let last_busy = last_busy.entry(family).or_insert(now);
                 *last_busy = if is_busy { now } else { *last_busy };
                 let is_urgent = schedule::is_urgent::<I>(&view, family, &self.config.merges);
-                let yields = !is_urgent && view.leases.iter().any(|lease| I::yields_to(&lease.task));
+                // Many workers have cores to spare at the end of a backfill.
+                let are_few = (view.workers().count() as u64) < self.config.merges.growth;
+                let yields = !is_urgent && are_few && view.leases.iter().any(|lease| I::yields_to(&lease.task));
                 if yields && now - *last_busy < QUIET_PERIODS_FOR_OTHERS * self.config.quiet {
                     last_yield = now;
                 }

@@ -307,3 +307,19 @@ async fn the_audit_by_sample_tries_every_key_of_a_small_run() {
     keys[0].fingerprints.push(Key::Transaction([7; 32].into()).fingerprint());
     assert_eq!(locator.audit_sample(&view, keys.clone()).await, Err(locator::AuditError::Missed(keys[0].span)));
 }
+
+#[tokio::test]
+async fn many_workers_merge_without_waiting_for_the_index_by_account() {
+    let rig = history().await;
+    run(&rig, Config { quiet: NEVER, run_entries: 1, ..eager() });
+    let runs = rig.until("indexed history", |view| covers(view, 1024)).await.locator.by_id.len();
+    let _others = ["z1", "z2"].map(|name| rig.ledger.join(node(name, "", true)));
+    let task = ledger::Task::Accounts(accounts::Family::Balances, ledger::runs::RunTask::Build);
+    rig.ledger.apply(Command::Acquire { node: "z1".into(), task: Some(task) }).unwrap();
+
+    tokio::time::pause();
+    let (quiet, began) = (Duration::from_secs(10), tokio::time::Instant::now());
+    start(Config { quiet, ..eager() }, rig.ledger.clone(), rig.store.clone());
+    rig.until("began a merge", |view| !view.locator.merges.is_empty() || view.locator.by_id.len() < runs).await;
+    assert!(began.elapsed() < 2 * quiet, "{:?}", began.elapsed());
+}
