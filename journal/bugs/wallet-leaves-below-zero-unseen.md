@@ -7,7 +7,7 @@
 **Cause.** Wallets were judged only at the period's two ends, but `joined` and `left` add up their balances at other blocks.
 
 **Fix.** A wallet is also judged just before each block of the period at which it joins or leaves. That holds for statements, for transactions and for the replay of both.
-Holdings at a later block stay unmarked, and so does a package of them, since none of their figures has that wallet. The script that showed it is [adapted](../patches/wallet-that-leaves-below-zero-is-hidden.patch) for that.
+Holdings at a later block stay unmarked, since none of their figures has that wallet. A package of them warns [once a run of its transactions is saved](package-drops-a-saved-runs-warnings.md). The script that showed it is [adapted](../patches/wallet-that-leaves-below-zero-is-hidden.patch) for that.
 
 **Cost.** A fund of one wallet is now traced too, for a period in which it joins or leaves. A replay keeps those balances in memory.
 A list of movements still goes by the sum of the wallets that join or leave in one block.

@@ -308,6 +308,9 @@ pub struct Reconciliation {
     pub not_in_books: Vec<String>,
     #[serde(flatten)]
     pub warnings: Warnings,
+    /// The same for each part of a fund that has any. A token counts in each part that has it.
+    #[serde(skip)]
+    pub warnings_by_fund: Vec<(String, Warnings)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

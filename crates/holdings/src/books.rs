@@ -130,6 +130,10 @@ impl FundBooks {
         !self.is_by_wallet() || self.has_without_wallet(asset)
     }
 
+    pub fn has_rows_without_wallet(&self) -> bool {
+        self.entries.iter().any(|it| it.wallet.is_none())
+    }
+
     /// Whether a row of the asset names no wallet.
     pub fn has_without_wallet(&self, asset: Asset) -> bool {
         self.entries_of(asset).next().is_some_and(|it| it.wallet.is_none())

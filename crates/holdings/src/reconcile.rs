@@ -232,6 +232,7 @@ fn compare<'a>(
     compared.breaks.shrink_to_fit();
     // The parts are sorted side by side, so that only a fund with wallets is still out of order in the report.
     compared.breaks.sort_by_key(|it| (place(it.asset()), it.wallet.as_deref().copied()));
+    marked.iter().for_each(|&(_, marks)| compared.warnings.count_token(marks));
     all_marked.add(&marked);
     Ok(compared)
 }
@@ -250,12 +251,15 @@ fn report(
     let all = || parts.iter().map(|(_, compared)| compared);
     let mut warnings = Warnings::default();
     marked.0.iter().for_each(|part| part.lock().values().for_each(|&marks| warnings.count_token(marks)));
-    all().for_each(|part| warnings.add(&part.warnings));
+    all().for_each(|part| warnings.add_wallets(&part.warnings));
+    warnings.negative_balances = all().map(|part| part.warnings.negative_balances).sum();
+    let warned = parts.iter().filter(|(_, part)| part.warnings != Warnings::default());
+    let warnings_by_fund = warned.map(|((fund, _), part)| (fund.clone(), part.warnings.clone())).collect();
     let matched = all().map(|part| part.matched).sum();
     let mut breaks = Vec::with_capacity(all().map(|part| part.breaks.len()).sum());
     parts.into_iter().for_each(|(_, compared)| breaks.extend(compared.breaks));
     for of_fund in breaks.chunk_by_mut(|a: &Break, b| a.fund == b.fund) {
         of_fund.sort_unstable_by_key(|it| (place(it.asset()), it.wallet.as_deref().copied()));
     }
-    Reconciliation { funds, matched, warnings, breaks, materiality: None, not_in_books }
+    Reconciliation { funds, matched, warnings, warnings_by_fund, breaks, materiality: None, not_in_books }
 }

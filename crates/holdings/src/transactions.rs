@@ -15,7 +15,9 @@ use corvid::{Address, Asset, B256, Height, Span};
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Pairs, Reconciled, Sides, Terms, compare};
+use reconciliation::transactions::{
+    Compared, Counts, Direction, Entry, Facts, Leg, Pairs, Reconciled, Sides, Terms, compare,
+};
 use reconciliation::{NamedWallets, Valuation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -78,6 +80,9 @@ pub struct TransactionsAnswer {
     /// Those of them that the warnings count.
     pub marked: BTreeMap<Address, Marks>,
     pub warnings: Warnings,
+    /// The same for each fund, and its part of the result's counts.
+    pub warnings_by_fund: Vec<(String, Warnings)>,
+    pub counts_by_fund: Vec<(String, Counts)>,
     /// By fund. They take less than the movements did.
     pub pairs: BTreeMap<String, Pairs>,
 }
@@ -163,22 +168,39 @@ impl Holdings {
         let mut each = stream::iter(sides.map(of_fund).collect_vec()).buffered(FUNDS_AT_ONCE);
         let (mut all, mut seen, mut warnings) =
             (Compared::default(), HashSet::<Address>::default(), Warnings::default());
-        let mut pairs = BTreeMap::new();
+        let (mut pairs, mut of_funds) = (BTreeMap::new(), Vec::new());
         while let Some((compared, own_tokens, own_warnings, own_pairs)) = each.try_next().await? {
             pairs.extend(own_pairs);
+            seen.extend(&own_tokens);
+            let mut own = Warnings { negative_balances: compared.negative_balances(), ..Warnings::default() };
+            own.add_wallets(&own_warnings);
+            warnings.add_wallets(&own);
+            of_funds.push((own, own_tokens, compared.counts()));
             all.append(compared);
-            seen.extend(own_tokens);
-            warnings.add_wallets(&own_warnings);
         }
         let seen = seen.into_iter().sorted_unstable().collect_vec();
         let (marks, tokens) = blocking(move || (tokens.marks(&seen), seen)).await;
         let marked = BTreeMap::from_iter(tokens.iter().copied().zip(marks).filter(|(_, marks)| marks.any()));
         marked.values().for_each(|&marks| warnings.count_token(marks));
+        let by_fund = entries.keys().zip(of_funds).map(|(fund, (mut own, tokens, counts))| {
+            tokens.iter().dedup().filter_map(|token| marked.get(token)).for_each(|&marks| own.count_token(marks));
+            ((fund.clone(), own), (fund.clone(), counts))
+        });
+        let (warnings_by_fund, counts_by_fund) = by_fund.unzip();
         let period = Span::new(terms.from_block, terms.to_block + 1);
         let blocks = times::first_blocks(&*self.store, &as_of.view, period, all.dates().collect()).await?;
         let result = all.finish(terms, |date| blocks.get(&date).copied());
         warnings.negative_balances = result.negative_balances;
-        Ok(TransactionsAnswer { result, until_block, tokens, marked, warnings, pairs })
+        Ok(TransactionsAnswer {
+            result,
+            until_block,
+            tokens,
+            marked,
+            warnings,
+            warnings_by_fund,
+            counts_by_fund,
+            pairs,
+        })
     }
 
     /// Each fund's movements in and near the period, and those further off whose hashes its books have. Also the near blocks,

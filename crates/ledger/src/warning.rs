@@ -81,6 +81,14 @@ impl Warning {
         }
     }
 
+    /// Its line, if it has one, as it holds for any count but zero.
+    pub fn without_count(&self) -> Option<String> {
+        let line = self.line()?;
+        let parts = line.split_once(": ").and_then(|(what, rest)| Some((what, rest.split_once(". ")?)));
+        let counted = parts.filter(|(_, (count, _))| count.parse::<u64>().is_ok());
+        Some(counted.map_or_else(|| line.clone(), |(what, (_, more))| format!("{what}. {more}")))
+    }
+
     /// For the heading of a CSV file, which has no comma.
     pub fn briefly(&self) -> String {
         match self {

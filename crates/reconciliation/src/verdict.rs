@@ -3,6 +3,8 @@
 use crate::Materiality;
 use serde::{Deserialize, Serialize};
 
+const ACCEPTED: &str = "The user accepted a threshold that is above a tenth of the value compared.";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     pub agrees: bool,
@@ -28,10 +30,12 @@ impl Materiality {
             };
             format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
         });
-        let accepted = self
-            .scale()
-            .filter(|_| self.is_out_of_proportion())
-            .map(|scale| format!("The user accepted a threshold that is above a tenth of the value compared. {scale}"));
+        let accepted = self.scale().filter(|_| self.is_out_of_proportion()).map(|scale| format!("{ACCEPTED} {scale}"));
         set_aside.chain(self.warning()).chain(accepted)
+    }
+
+    /// The last of those without its figures, which are of all the funds together.
+    pub fn warning_of_threshold(&self) -> Option<&'static str> {
+        self.scale().filter(|_| self.is_out_of_proportion()).map(|_| ACCEPTED)
     }
 }

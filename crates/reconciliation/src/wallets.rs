@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 
+const NOT_FOUND_IN_A_SUM: &str = "An amount that is booked in the wrong one of a fund's wallets is not found there.";
+
 /// An answer and a certificate have this unless no row names a wallet, and the file has no column for one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +47,12 @@ impl NamedWallets {
         let funds = counted("Funds whose rows name no wallet, and were compared by their sums", self.other_funds);
         let what =
             [self.summed.then(|| self.words()), rows, funds].into_iter().flatten().reduce(|a, b| a + " " + &b)?;
-        Some(what + " An amount that is booked in the wrong one of a fund's wallets is not found there.")
+        Some(format!("{what} {NOT_FOUND_IN_A_SUM}"))
+    }
+
+    /// The same for one fund, without counts.
+    pub fn warning_of(&self, fund: &str, has_rows_without_wallet: impl FnOnce() -> bool) -> Option<String> {
+        let is_summed = if self.has(fund) { self.summed || has_rows_without_wallet() } else { self.other_funds > 0 };
+        is_summed.then(|| format!("Rows were compared with their fund's sum. {NOT_FOUND_IN_A_SUM}"))
     }
 }

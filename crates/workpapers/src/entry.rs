@@ -8,7 +8,7 @@ use ledger::workpapers::Topics;
 use ledger::{Access, Holder, PeriodName, User};
 use reconciliation::{Amount, Money, Policy, transactions::Netting};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 /// Of one explanation.
@@ -197,6 +197,9 @@ pub struct Terms {
     /// In how many of a fund's assets and wallets it has set aside rounding that adds up to nothing. `set_aside` lacks those.
     #[serde(default, skip_serializing_if = "ByFund::is_empty")]
     pub cancelled_rounding: ByFund<u64>,
+    /// Its other warnings, each without its count, and with the funds that it is about. 0.7.0 did not keep them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub warnings: BTreeMap<String, Funds>,
     /// How many disputes had been resolved when it was saved. 0.7.0 did not keep that.
     pub resolved_disputes: Option<usize>,
 }
@@ -237,7 +240,12 @@ impl Terms {
     /// Whether it may have set rounding aside with no trace, as 0.7.0 did with that of transactions.
     pub(crate) fn may_hide_rounding(&self) -> bool {
         let is_rounded = self.policy.as_ref().is_some_and(|policy| policy.places.is_some());
-        is_rounded && self.basis.compared == Compared::Transactions && self.is_of_0_7()
+        is_rounded && self.may_hide_warnings()
+    }
+
+    /// Whether it may have given warnings that it has not kept, and that the certificates of its balances do not have.
+    pub(crate) fn may_hide_warnings(&self) -> bool {
+        self.basis.compared == Compared::Transactions && self.is_of_0_7()
     }
 
     fn is_of_0_7(&self) -> bool {

@@ -15,6 +15,8 @@ const ENTRY_BYTES: usize = 512;
 const HOLDER_BYTES: usize = 4 << 10;
 /// A run's fixed part, a register for it, and the ledger's note of a file of entries.
 const RUN_BYTES: usize = 3 << 10;
+/// A tree's first node, and the blocks of a line and its funds.
+const WARNING_BYTES: usize = 768;
 const SERIES_BYTES: usize = 512;
 /// With the ledger's note of it.
 const FILE_BYTES: usize = 1 << 10;
@@ -50,14 +52,15 @@ impl Registers {
     }
 
     fn bytes_for_terms(&self, terms: &Terms) -> usize {
-        let Terms { funds, by_wallet, set_aside, cancelled_rounding, small_values, method, .. } = terms;
+        let Terms { funds, by_wallet, set_aside, cancelled_rounding, small_values, warnings, method, .. } = terms;
         let texts = method.reading.iter().chain(&method.zone).map(|text| block(text.len()) + 4 * PLACE_BYTES);
         let lists = set_aside.bytes()
             + cancelled_rounding.bytes()
             + small_values.bytes()
             + MONEY_BYTES * small_values.iter().len();
         let of_wallets = if by_wallet == funds { 0 } else { by_wallet.bytes() };
-        RUN_BYTES + self.runs.bytes_for(funds) + of_wallets + lists + texts.sum::<usize>()
+        let warnings = warnings.iter().map(|(line, funds)| WARNING_BYTES + line.len() + funds.bytes());
+        RUN_BYTES + self.runs.bytes_for(funds) + of_wallets + lists + texts.chain(warnings).sum::<usize>()
     }
 
     fn bytes_for_outcomes(&self, terms: &Terms, outcomes: &[(BreakId, Outcome)]) -> usize {

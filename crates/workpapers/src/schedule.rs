@@ -20,6 +20,12 @@ pub struct ScheduledRun {
     pub set_aside: u64,
     /// Whether the small differences of those whose last run it is reach the threshold together.
     pub is_material: bool,
+    /// Its other warnings about any of them.
+    pub warnings: Vec<String>,
+    /// Those about the funds whose last run it is, each with its funds.
+    pub standing_warnings: Vec<(String, Vec<String>)>,
+    /// Whether it is their last run, and has not kept its warnings.
+    pub may_hide_warnings: bool,
     /// Whether it is their last run, and has not kept whether it set aside rounding of theirs.
     pub may_hide_rounding: bool,
     /// Whether it has not kept how much their own small differences are worth, though they have some breaks.
@@ -99,11 +105,19 @@ impl Reader<'_> {
             }
             let is_material = terms.is_material_for(|fund| ended.binary_search_by_key(&fund, |it| it.as_str()).is_ok());
             let has_breaks = ended.iter().any(|fund| with_breaks.contains(&(terms.basis.compared, fund.as_str())));
+            let warnings = terms.warnings.iter().filter(|(_, about)| about.among(funds).next().is_some());
+            let standing_warnings = warnings.clone().filter_map(|(line, about)| {
+                let funds = Vec::from_iter(ended.iter().copied().filter(|fund| about.contains(fund)).cloned());
+                (!funds.is_empty()).then(|| (line.clone(), funds))
+            });
             schedule.runs.push(ScheduledRun {
                 run: self.run_row_for(run, Some(funds)),
                 by_wallet: own.iter().filter(|&fund| terms.by_wallet.contains(fund)).count(),
                 set_aside: own.iter().map(|fund| set_aside_of(fund) + cancelled_of(fund)).sum(),
                 is_material: is_material == Some(true),
+                standing_warnings: standing_warnings.collect(),
+                warnings: warnings.map(|(line, _)| line.clone()).collect(),
+                may_hide_warnings: !ended.is_empty() && terms.may_hide_warnings(),
                 may_hide_rounding: !ended.is_empty() && terms.may_hide_rounding(),
                 may_be_material: is_material.is_none() && has_breaks,
                 is_disputed,

@@ -99,6 +99,7 @@ fn terms_of(basis: Basis, funds: &[&str]) -> Terms {
         is_material_in_aggregate: false,
         small_values: Default::default(),
         cancelled_rounding: Default::default(),
+        warnings: Default::default(),
         resolved_disputes: None,
     }
 }

@@ -108,6 +108,14 @@ pub fn compare<E>(
 }
 
 impl Compared {
+    pub fn counts(&self) -> Counts {
+        self.result.counts
+    }
+
+    pub fn negative_balances(&self) -> u64 {
+        self.result.negative_balances
+    }
+
     /// Adds a fund whose name comes later.
     pub fn append(&mut self, mut other: Self) {
         self.result.counts += other.result.counts;

@@ -3,6 +3,7 @@
 pub mod policy;
 mod saving;
 pub mod transactions;
+mod warned;
 mod witness;
 
 use super::App;
@@ -32,6 +33,7 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use transactions::{MatchParams, Matched};
 use utoipa_axum::{router::OpenApiRouter, routes};
+use warned::Warned;
 use witness::Exact;
 use workpapers::SavedRun;
 
@@ -151,13 +153,19 @@ async fn reconcile(
         Compared::new(&node, &asked, &upload, &memory).await?;
     let shared_wallets =
         shared_wallets((&upload.caller, &memory), (bound.block, &bound), |it| books.funds.contains_key(it))?;
-    let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
+    let Reconciliation { matched, breaks, materiality, not_in_books, warnings, warnings_by_fund, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
     let mut saved = None;
     if let Some(saving) = saving {
         let (materiality, named_wallets) = (materiality.as_ref(), named_wallets.as_ref());
         let funds = books.funds.keys().cloned().collect();
-        let scope = Scope { bound: &bound, matched: None, funds, materiality, named_wallets };
+        let warned = Warned {
+            of_balances: &warnings_by_fund,
+            of_rows: &[],
+            shared_wallets: &shared_wallets,
+            has_rows_without_wallet: &|fund| books.funds[fund].has_rows_without_wallet(),
+        };
+        let scope = Scope { bound: &bound, matched: None, funds, materiality, named_wallets, warned };
         let is_material = materiality.and_then(Materiality::material_in_aggregate).is_some();
         let is_saved = |row: &holdings::Break| row.assessment.is_saved(is_material);
         let witness = block_in_place(|| Exact::of_balances(&bound, &books, &breaks, is_saved));
@@ -226,8 +234,14 @@ async fn reconcile_transactions(
             zone: &own.zone,
             cancelled_rounding: &cancelled_rounding,
         });
-        let scope =
-            Scope { bound: &bound, matched, funds: entries.keys().cloned().collect(), materiality, named_wallets };
+        let warned = Warned {
+            of_balances: &answer.warnings_by_fund,
+            of_rows: &answer.counts_by_fund,
+            shared_wallets: &shared_wallets,
+            has_rows_without_wallet: &|fund| entries[fund].iter().any(|row| row.wallet.is_none()),
+        };
+        let funds = entries.keys().cloned().collect();
+        let scope = Scope { bound: &bound, matched, funds, materiality, named_wallets, warned };
         let rounded = Vec::from_iter(own.bridges.iter().filter_map(RoundedOff::of));
         let rows = breaks.iter().map(|row| row as &dyn Found).chain(rounded.iter().map(|row| row as _));
         let mut rows = Vec::from_iter(rows);
@@ -237,6 +251,5 @@ async fn reconcile_transactions(
     }
     block_in_place(|| drop((question, answer.pairs)));
     let reply = Reply { funds, own, breaks, materiality, named_wallets, not_in_books, warnings, shared_wallets, saved };
-    let doubts = vec![Warning::MatchedWithoutHash(counts.without_hash), Warning::MatchedAsNetAmount(counts.netted)];
-    Ok(unread.noted_on(reply.send(&bound, doubts, |row| &row.assessment).await))
+    Ok(unread.noted_on(reply.send(&bound, warned::of_rows(counts), |row| &row.assessment).await))
 }

@@ -122,6 +122,47 @@ async fn a_wallet_that_leaves_below_zero_is_warned_of_and_replayed() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_warning_of_a_saved_run_is_in_the_package_of_the_fund_that_it_is_about() -> Result<()> {
+    let world = world().await?;
+    let (site, [owing, other, apart]) = (&world.turn.site, [0xa1, 0xa2, 0xd0].map(address));
+    let holds = format!("Elm,{owing},0,220\nElm,{other},0,\nYew,{apart},0,");
+    site.write("funds.csv", &format!("fund,wallet,from_block,to_block\n{holds}"))?;
+    ask(&world, "funds import funds.csv")?;
+    until("the period", || async { ask(&world, "period close Q1 --at 255") }).await?;
+    let moved =
+        |fund| ask(&world, &format!("statement {fund} --movements --period Q1")).map(|it| it["movements"][0].clone());
+    let [of_elm, of_yew] = [moved("Elm")?, moved("Yew")?]
+        .map(|it| ["time", "tx_hash"].map(|key| it[key].as_str().map(String::from).unwrap_or_default()));
+    let rows = format!("Elm,{},,,OWED,900\nYew,{},{},{apart},DUST,0.4", of_elm[0], of_yew[0], of_yew[1]);
+    site.write("rows.csv", &format!("fund,date,tx_hash,wallet,token,amount\n{rows}"))?;
+    site.write("books.csv", &format!("fund,wallet,token,amount\nElm,,OWED,900\nYew,{apart},DUST,0.4"))?;
+    let warnings_of = |fund: &str| {
+        let out = format!("package-{}", rand::random::<u64>());
+        ask(&world, &format!("certify {fund} --period Q1 --out {out}/"))?;
+        anyhow::Ok(std::fs::read_to_string(site.dir.join(out).join("breaks-warnings.txt")).unwrap_or_default())
+    };
+    let (summed, shared) = ("wrong one of a fund's wallets", "several funds own");
+    for (file, expected) in [
+        ("books.csv", &[summed, shared][..]),
+        ("--transactions rows.csv", &[summed, shared, "Negative balances", "by amount and date alone"]),
+    ] {
+        let said = reply(&world, &format!("reconcile {file} --unit tokens --period Q1 --save q1"))?["warnings"].take();
+        let (elm, yew) = (warnings_of("Elm")?, warnings_of("Yew")?);
+        assert_eq!(said.as_array().map(Vec::len), Some(expected.len()), "{said}");
+        for words in expected {
+            assert!(said.to_string().contains(words) && elm.contains(words), "{words}: {said}\n{elm}");
+        }
+        assert_eq!(yew, "");
+    }
+    reply(
+        &world,
+        "reconcile books.csv --unit tokens --period Q1 --save q1 --prices prices.csv --threshold 5000 --accept-threshold",
+    )?;
+    assert!(warnings_of("Yew")?.contains("accepted a threshold"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restated_sum_hides_no_wallets_negative_balance() -> Result<()> {
     let world = world().await?;
     let (site, [owing, other]) = (&world.turn.site, [0xa1, 0xa2].map(address));

@@ -91,6 +91,7 @@ impl Scheduled {
             .chain(of_restore)
             .chain(of_disputes)
             .chain(of_sums)
+            .chain(runs.iter().flat_map(own_warnings))
             .chain(runs.iter().flat_map(unknown))
             .chain(of_policy)
             .chain(of_tokens)
@@ -124,10 +125,19 @@ impl Scheduled {
     }
 }
 
+/// What a run has warned of, for the funds whose last run it is.
+fn own_warnings(ScheduledRun { run, standing_warnings, .. }: &ScheduledRun) -> impl Iterator<Item = String> {
+    let RunRow { register, saved_at, .. } = run;
+    standing_warnings.iter().map(move |(line, funds)| {
+        format!("The run of {register} at {saved_at} has a warning for {}: {line}", named(funds))
+    })
+}
+
 /// A warning for each thing that a run of 0.7.0 has not kept.
 fn unknown(run: &ScheduledRun) -> impl Iterator<Item = String> {
     let RunRow { register, saved_at, .. } = &run.run;
     let questions = [
+        run.may_hide_warnings.then_some("it had warnings, such as of a negative balance"),
         run.may_hide_rounding.then_some("it set rounding aside"),
         run.may_be_material.then_some("these funds' own small differences together reach the threshold"),
     ];
@@ -164,7 +174,7 @@ fn named(funds: &[String]) -> String {
     if funds.len() > NAMED_FUNDS { format!("{} funds", funds.len()) } else { format!("{funds:?}") }
 }
 
-fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun) -> String {
+fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, warnings, .. }: &ScheduledRun) -> String {
     let RunRow { register, saved_by, saved_at, books_sha256, method, .. } = run;
     let Method { window_days, zone, netting, reading } = method;
     let what = if run.basis.compared == Compared::Balances { "balances" } else { "transactions" };
@@ -185,9 +195,10 @@ fn in_words(ScheduledRun { run, funds, by_wallet, set_aside, .. }: &ScheduledRun
     let reading = if reading.is_empty() { String::new() } else { format!(" It read them with {reading:?}.") };
     let set_aside =
         if *set_aside > 0 { format!(" Differences that it set aside: {set_aside}.") } else { String::new() };
+    let warnings = String::from_iter(warnings.iter().map(|line| format!(" It warned: {line}")));
     format!(
         "In the register {register}, {saved_by} saved a run of the {what} of {whose} at {saved_at}. It compared the books with \
-         SHA-256 {books_sha256:x} {ways}.{reading}{set_aside}"
+         SHA-256 {books_sha256:x} {ways}.{reading}{set_aside}{warnings}"
     )
 }
 

@@ -1,6 +1,7 @@
 //! Keeps a reconciliation as a run of a register.
 
 use super::policy::Asked;
+use super::warned::Warned;
 use super::witness::Exact;
 use crate::http::books::BooksUpload;
 use crate::http::breaks::{Addition, register_name};
@@ -79,6 +80,7 @@ pub struct Scope<'a> {
     pub funds: BTreeSet<String>,
     pub materiality: Option<&'a Materiality>,
     pub named_wallets: Option<&'a NamedWallets>,
+    pub warned: Warned<'a>,
 }
 
 /// The same for transactions.
@@ -96,7 +98,7 @@ impl Saving {
     pub async fn save(
         self,
         (node, memory): (&Node, &Account),
-        Scope { bound, matched, funds, materiality, named_wallets }: Scope<'_>,
+        Scope { bound, matched, funds, materiality, named_wallets, warned }: Scope<'_>,
         rows: &[&dyn Found],
         witness: &Exact<'_>,
     ) -> Result<SavedRun> {
@@ -153,6 +155,7 @@ impl Saving {
             is_material_in_aggregate,
             small_values: small_values.into(),
             cancelled_rounding: matched.map(|it| it.cancelled_rounding.clone().into()).unwrap_or_default(),
+            warnings: block_in_place(|| warned.lines(&funds, materiality, named_wallets)),
             resolved_disputes: None,
         };
         let words = format!(
