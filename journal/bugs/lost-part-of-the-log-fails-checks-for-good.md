@@ -6,10 +6,8 @@
 
 **Cause.** Nothing told a loss that had been reported from a new one. [An earlier fix](check-is-clean-with-a-lost-log.md) had accepted that cost, so that no loss would go untold.
 
-**Fix.** A check that has heard every store and former store notes in the archive what has no copy, and fails. Later checks list that apart, and `restore` passes it. Readers and `backup` name the period as before.
+**Fix.** `check` and `restore` take `--known-losses-until`, as `backup` does. A first fix had the check note the loss in the archive by itself, and [that let losses pass unasked](noted-loss-passes-unasked.md).
 
-The note is an object of its own. In a round's books it would have gone on naming the loss after the piece had been put back.
+**Cost.** The option must be given each time. The script that showed it is [adapted](../patches/lost-log-object-fails-checks-for-good.patch) to give it.
 
-**Cost.** Only one check's exit code tells of the loss, as it does of damage that was mended. `backup` goes on failing until it is given `--known-losses-until`. If the archive is lost, one more check fails.
-
-**Test.** `an_object_with_no_copy_fails_checks_until_every_store_has_been_asked_and_stays_named`, `a_check_fails_only_once_for_what_was_lost_with_the_archive_past_the_share`.
+**Test.** `an_object_with_no_copy_fails_every_check_that_does_not_accept_it_with_every_store_up`, `a_check_fails_for_what_was_lost_with_the_archive_past_the_share_unless_that_is_accepted`.

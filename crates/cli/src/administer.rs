@@ -48,7 +48,11 @@ pub enum Administer {
         limit: usize,
     },
     /// Reads every copy and recomputes every record from it, and exits 1 if anything is wrong
-    Check,
+    Check {
+        /// Passes even if parts of the query log from before this time have no copy left
+        #[arg(long, value_name = "TIME")]
+        known_losses_until: Option<jiff::Timestamp>,
+    },
     /// Saves the registries, users, keys and W, and the archive's place and keys. The query log stays in the archive
     Backup {
         /// The file holds the signing key, so keep it secret
@@ -289,7 +293,9 @@ impl Administer {
                 let call = Call::get("log").with("user", user.as_ref()).with("limit", Some(limit));
                 (call.with("since", *since).with("until", *until), Log)
             }
-            A::Check => (Call::post("check", ""), Report),
+            A::Check { known_losses_until } => {
+                (Call::post("check", "").with("known_losses_until", *known_losses_until), Report)
+            }
             A::Backup { .. } => (Call::get("backup"), Nothing),
         })
     }

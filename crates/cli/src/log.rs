@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use setup::Backup;
 use std::fs::File;
 use std::io::{Seek, Write, stdout};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const COLUMNS: &str = "time user node block certified request error";
 
@@ -20,6 +20,9 @@ const TABLE_ROWS: usize = 1000;
 
 /// Every row of a table is as wide as its widest. JSON and CSV have the whole text.
 const CELL_BYTES: usize = 2000;
+
+/// A backup's keys alone are longer, however it is packed.
+const LEAST_BACKUP_BYTES: u64 = 128;
 
 pub async fn show(client: &Client, call: &Call, format: Format) -> Result<()> {
     format.check_printable()?;
@@ -61,26 +64,24 @@ fn print_tables(reply: &File) -> Result<()> {
 /// Saves the file even if the query log may lack entries, and then fails unless they are all from before `known_until`.
 /// Whoever restored or restarted the cluster has accepted the gap that this left.
 ///
-/// If it lacks files of the registers that the one at `out` may have, it is saved beside that.
+/// It replaces no file that may have anything of the registers which it lacks. It is then saved beside that.
 pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Option<Timestamp>) -> Result<()> {
     let cannot_write = || format!("cannot write {}", out.display());
     let mut file = Partial::create(out).with_context(cannot_write)?;
     save(client, call, &mut file).await?;
     let backup = Backup::read(file.path()).context("the reply is incomplete or damaged")?;
     let lacking_papers = backup.lacking_papers();
-    if !lacking_papers.is_empty() && out.exists() && may_have_more(out, &backup) {
-        let beside = out.with_added_extension("incomplete");
-        let save_beside = || {
-            let mut copy = Partial::create(&beside)?;
-            std::io::copy(&mut File::open(file.path())?, &mut copy)?;
-            copy.persist()
+    if let Err(why) = check_replaceable(out, &backup) {
+        let beside = save_beside(out, &file, &backup)?;
+        let unread = match lacking_papers.len() {
+            0 => String::new(),
+            count => format!(
+                " {count} files of the registers of breaks could not be read for it: start the nodes that are down and try again."
+            ),
         };
-        save_beside().with_context(|| format!("cannot write {}", beside.display()))?;
         bail!(
-            "{} files of the registers of breaks could not be read. {} may have their last copies, so it is left as it \
-             was, and the new backup is {}. Start the nodes that are down and try again. If the files are lost, keep the \
-             old backup under another name.",
-            lacking_papers.len(),
+            "{} is left as it was, since {why:#}. The new backup is {}.{unread} To go on without what only the old file has, \
+             keep that under another name.",
             out.display(),
             beside.display()
         );
@@ -110,9 +111,30 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
     Ok(())
 }
 
-/// A file that cannot be read as a backup may have anything.
-fn may_have_more(file: &Path, later: &Backup) -> bool {
-    Backup::read(file).map_or(true, |backup| backup.has_any_lacking_from(later))
+/// Passes only if `path` is shown to have nothing of the registers that `new` lacks.
+fn check_replaceable(path: &Path, new: &Backup) -> Result<()> {
+    if !path.try_exists()? || path.metadata()?.len() < LEAST_BACKUP_BYTES {
+        return Ok(());
+    }
+    let old = Backup::read(path).and_then(|old| old.register_contents());
+    let lacking = old.context("nothing shows what it has")?.difference(&new.register_contents()?).count();
+    ensure!(
+        lacking == 0,
+        "it has {lacking} entries or attachments of the registers of breaks that the new backup lacks"
+    );
+    Ok(())
+}
+
+/// Copies `file` to the first name after `out` that it may replace, and gives that.
+fn save_beside(out: &Path, file: &Partial, new: &Backup) -> Result<PathBuf> {
+    let later = (2..).map(|nth| format!("incomplete-{nth}"));
+    let mut names = std::iter::once("incomplete".into()).chain(later).map(|end: String| out.with_added_extension(end));
+    let beside = names.find(|it| !it.exists() || check_replaceable(it, new).is_ok()).expect("the names have no end");
+    let copied = Partial::create(&beside).and_then(|mut copy| {
+        std::io::copy(&mut File::open(file.path())?, &mut copy)?;
+        copy.persist()
+    });
+    copied.with_context(|| format!("cannot write {}", beside.display())).map(|()| beside)
 }
 
 async fn save(client: &Client, call: &Call, mut file: impl Write) -> Result<()> {

@@ -5,11 +5,13 @@ use anyhow::{Context, Result, ensure};
 use archive::Archive;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
+use corvid::B256;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use ledger::workpapers::{End, Head, Paper, Part};
 use ledger::{FileId, State};
-use std::collections::{BTreeMap, BTreeSet};
+use sha2::{Digest, Sha256};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
@@ -54,15 +56,29 @@ impl Backup {
             .filter(move |(start, saved)| saved.end.entries > before && self.has_paper(Paper::Entries(*start)))
     }
 
-    /// Whether it has any attachment or entry that the `later` backup lacks.
-    pub fn has_any_lacking_from(&self, later: &Self) -> bool {
-        later.lacking_papers().into_iter().any(|paper| match paper {
-            Paper::Attachment(_) => self.has_paper(paper),
-            Paper::Entries(before) => {
-                let part = later.genesis.workpapers.as_ref().and_then(|head| head.parts.get(&before));
-                part.is_some_and(|part| self.files_of(before, part).next().is_some())
+    /// The SHA-256 of each attachment and entry that is in its file. What its head lists does not count.
+    pub fn register_contents(&self) -> Result<HashSet<B256>> {
+        let (digest, mut contents) = (|bytes: &[u8]| B256::new(Sha256::digest(bytes).into()), HashSet::new());
+        // One from before there were registers has other lines.
+        for saved in self.genesis.workpapers.as_ref().map(|_| self.saved_papers()).transpose()?.into_iter().flatten() {
+            match saved? {
+                (Paper::Attachment(_), file) => _ = contents.insert(digest(&file)),
+                (Paper::Entries(_), file) => contents.extend(lines(&zstd::decode_all(&file[..])?).map(digest)),
             }
-        })
+        }
+        Ok(contents)
+    }
+
+    /// Reads them from its file, one at a time.
+    fn saved_papers(&self) -> Result<impl Iterator<Item = Result<(Paper, Vec<u8>)>> + use<>> {
+        let parse = |line: std::io::Result<Vec<u8>>| {
+            let line = line?;
+            let Some(pair) = line.strip_suffix(b",") else { return Ok(None) };
+            let (paper, text): (Paper, &str) = serde_json::from_slice(pair).context(HAS_CHANGED)?;
+            Ok(Some((paper, BASE64_STANDARD.decode(text)?)))
+        };
+        let file = File::open(self.file.as_ref().context("the backup has no file")?)?;
+        Ok(BufReader::new(file).split(b'\n').skip(1).map(parse).filter_map(Result::transpose))
     }
 
     /// The files that its registers need, and that it does not have.
@@ -88,18 +104,13 @@ impl Backup {
         archive: &Archive,
         wanted_of: impl Fn(Paper) -> Vec<(Paper, Option<Range<u64>>)>,
     ) -> Result<Vec<Paper>> {
-        let (path, mut unpacked) = (self.file.as_ref().context("the backup has no file")?, Vec::new());
-        for line in BufReader::new(File::open(path)?).split(b'\n').skip(1) {
-            if let Some(pair) = line?.strip_suffix(b",") {
-                let (saved, text): (Paper, &str) = serde_json::from_slice(pair).context(HAS_CHANGED)?;
-                for (paper, entries) in wanted_of(saved) {
-                    let mut file = BASE64_STANDARD.decode(text)?;
-                    if let Some(entries) = entries {
-                        file = excerpt(&file, entries)?;
-                    }
-                    archive.put(&paper.object(), file.into()).await?;
-                    unpacked.push(paper);
-                }
+        let mut unpacked = Vec::new();
+        for saved in self.saved_papers()? {
+            let (saved, whole) = saved?;
+            for (paper, entries) in wanted_of(saved) {
+                let file = entries.map_or_else(|| Ok(whole.clone()), |entries| excerpt(&whole, entries))?;
+                archive.put(&paper.object(), file.into()).await?;
+                unpacked.push(paper);
             }
         }
         Ok(unpacked)
@@ -115,10 +126,14 @@ impl Backup {
     }
 }
 
+fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|&byte| byte == b'\n')
+}
+
 /// A file with only some of the entries of `file`, which are counted from 0. Each is a line in a frame of its own.
 fn excerpt(file: &[u8], entries: Range<u64>) -> Result<Vec<u8>> {
     let text = zstd::decode_all(file)?;
-    let lines = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
+    let lines = Vec::from_iter(lines(&text));
     let lines = lines.get(entries.start as usize..entries.end as usize).context(HAS_CHANGED)?;
     Ok(lines.iter().map(|line| zstd::encode_all(*line, 1)).collect::<Result<Vec<_>, _>>()?.concat())
 }

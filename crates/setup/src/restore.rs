@@ -26,7 +26,8 @@ const WAYS_ON: &str =
     "Stop every node first, or give --take-over, which stops them for good, or --rehearse, which leaves them alone";
 
 const KEEP_THE_DISKS: &str = "Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. \
-    If the disks are lost, or have no copy either, give --accept-missing-blocks";
+    If the disks are lost, or have no copy either, give --accept-missing-blocks. For an old loss of the query log alone, \
+    --known-losses-until TIME is enough";
 
 const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
     upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
@@ -71,6 +72,9 @@ pub struct Restore {
     /// Even if only the old cluster's disks have some certified blocks, files of the registers of breaks or parts of the query log. The blocks are then fetched from the chain, and the rest is lost
     #[arg(long, conflicts_with = "accept_loss")]
     accept_missing_blocks: bool,
+    /// Even if the archive lacks parts of the query log from before this time. Give it once `check` has found that they have no copy left
+    #[arg(long, value_name = "TIME", conflicts_with = "accept_loss")]
+    known_losses_until: Option<Timestamp>,
     /// The chain's operator has settled the dispute of checkpoints, and every source serves the branch that stands
     #[arg(long)]
     dispute_resolved: bool,
@@ -225,11 +229,11 @@ impl Restore {
     }
 
     async fn check_disks_are_needless(&self, survey: &mut Survey<'_>, Record { state, .. }: &Record) -> Result<()> {
-        if self.accept_missing_blocks || survey.only_on_disks(state).await?.is_empty() {
+        if self.accept_missing_blocks || survey.only_on_disks(state, self.known_losses_until).await?.is_empty() {
             return Ok(());
         }
         // A cluster that runs may have replaced those files while they were read.
-        let lacking = survey.only_on_disks(&survey.old.record().await?.state).await?;
+        let lacking = survey.only_on_disks(&survey.old.record().await?.state, self.known_losses_until).await?;
         ensure!(
             lacking.is_empty(),
             "the archive lacks {} that the old cluster's disks have, as far as it can tell, and a restore shuts those out. \

@@ -40,8 +40,9 @@ impl<'a> Survey<'a> {
         Ok(count(state, Kind::Blocks, |file| file.archive_copy().is_none_or(|copy| !is_there(copy.pack))))
     }
 
-    /// In words, all that the old cluster's disks may have, and that neither the archive nor the backup has.
-    pub async fn only_on_disks(&mut self, state: &State) -> Result<Vec<String>> {
+    /// In words, all that the old cluster's disks may have, and that neither the archive nor the backup has. The operator
+    /// has accepted the losses of the query log that end by `known_until`.
+    pub async fn only_on_disks(&mut self, state: &State, known_until: Option<Timestamp>) -> Result<Vec<String>> {
         let mut lacking = Vec::new();
         for kind in Kind::all() {
             let count = match kind {
@@ -53,18 +54,20 @@ impl<'a> Survey<'a> {
                     let saved = whole.iter().filter_map(|paper| *state.workpapers.papers.get(paper)?).collect();
                     self.only_on_stores(state, kind, saved).await?
                 }
-                Kind::QueryLog => u64::from(state.lack(kind).unarchived > 0 || !self.has_query_log(state).await?),
+                Kind::QueryLog => {
+                    u64::from(state.lack(kind).unarchived > 0 || !self.has_query_log(state, known_until).await?)
+                }
             };
             lacking.extend((count > 0).then(|| kind.describe(count)));
         }
         Ok(lacking)
     }
 
-    async fn has_query_log(&self, state: &State) -> Result<bool> {
+    async fn has_query_log(&self, state: &State, known_until: Option<Timestamp>) -> Result<bool> {
         let saved = self.old.backup.as_ref().and_then(|backup| backup.archive.as_ref()?.logged_until);
         // Every cluster writes a round as it starts. One that has just been upgraded may still have its log in the stores.
         let has_begun = state.log.watermark.is_some() && state.query_log.pieces.is_empty();
-        query_log::is_whole_in(&self.old.archive, saved.or(has_begun.then_some(Timestamp::MIN))).await
+        query_log::is_whole_in(&self.old.archive, saved.or(has_begun.then_some(Timestamp::MIN)), known_until).await
     }
 
     /// What can be had of the files of the registers that the archive lacks.

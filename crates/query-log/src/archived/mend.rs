@@ -1,7 +1,6 @@
 //! When the log's copies are compared and read, and what a check reports.
 
 use super::compare::{Findings, Scope, compare};
-use super::lost::KnownLosses;
 use super::{CONCURRENT_ROUNDS, COPIES, Objects, may_have_copies};
 use crate::links::running;
 use crate::round::{self, Head, Round, RoundId};
@@ -9,6 +8,7 @@ use crate::scan::Scan;
 use crate::{Loss, QueryLog};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use ledger::{ArchiveReport, Command, Node, NodeName, State};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,13 +44,23 @@ pub struct Audit {
     pub past_share: u64,
     /// The periods of those that have no whole copy.
     pub unreadable: Vec<Loss>,
-    /// The same for those that an earlier check has reported as lost for good. They are no new fault.
+    /// The same for those whose loss the admin has accepted. They are no fault.
     pub known_losses: Vec<Loss>,
+    /// Whether it has read everything, and asked every node that may have what is unreadable.
+    #[serde(skip)]
+    is_final: bool,
     /// Why the check did not end.
     pub error: Option<String>,
 }
 
 impl Audit {
+    /// Sets apart the losses that end by `time`, unless a copy may still turn up. Nothing remembers that for a later check.
+    pub fn accepting_losses_until(mut self, time: Option<Timestamp>) -> Self {
+        let is_known = |loss: &mut Loss| self.is_final && Some(loss.until) <= time;
+        self.known_losses.extend(self.unreadable.extract_if(.., is_known));
+        self
+    }
+
     pub fn is_clean(&self) -> bool {
         let is_whole = self.damaged.is_empty() && self.mended == 0 && self.unreadable.is_empty();
         is_whole && self.only_in_archive == 0 && self.error.is_none()
@@ -61,25 +71,10 @@ impl QueryLog {
     /// Reads every copy of the archived log, and replaces those that are absent or damaged.
     pub async fn check(&self) -> Audit {
         let failed = |error| Audit { error: Some(format!("{error:#}")), ..Audit::default() };
-        let checked = async {
-            let (audit, is_final) = self.audit(true).await?;
-            self.set_known_losses_apart(audit, is_final).await
-        };
-        checked.await.unwrap_or_else(failed)
+        self.audit(true).await.unwrap_or_else(failed)
     }
 
-    /// If what is unreadable `is_final`, the next check knows of it.
-    async fn set_known_losses_apart(&self, audit: Audit, is_final: bool) -> Result<Audit> {
-        let (known, found) = (KnownLosses::read(&self.links.archive).await?, KnownLosses::of(&audit.unreadable));
-        if is_final && found != known {
-            found.save(&self.links.archive).await?;
-        }
-        let (known_losses, unreadable) = audit.unreadable.into_iter().partition(|loss| known.has(loss));
-        Ok(Audit { unreadable, known_losses, ..audit })
-    }
-
-    /// Also says whether it has read everything, and found that no node has what is unreadable.
-    async fn audit(&self, reads: bool) -> Result<(Audit, bool)> {
+    async fn audit(&self, reads: bool) -> Result<Audit> {
         let (objects, mended) = (&Objects::mending(&self.links), || self.links.upkeep.mended.load(Relaxed));
         let owed_at_first = self.links.ledger.view().record.query_log_owed;
         let (before, round) = (mended(), self.archive_spools().await?.round);
@@ -97,9 +92,19 @@ impl QueryLog {
         self.report_put_back(owed, &findings, is_whole).await;
         let Findings { copies, damaged, recopied, only_in_archive, past_share, .. } = findings;
         let unreadable = scan.map(|scan| scan.losses).unwrap_or_default();
-        let audit =
-            Audit { copies, damaged, recopied, mended, only_in_archive, past_share, unreadable, ..Audit::default() };
-        Ok((audit, is_final))
+        let (known_losses, error) = Default::default();
+        Ok(Audit {
+            copies,
+            damaged,
+            recopied,
+            mended,
+            only_in_archive,
+            past_share,
+            unreadable,
+            known_losses,
+            is_final,
+            error,
+        })
     }
 
     /// `round` is the newest. Unless it `reads`, it only compares names.

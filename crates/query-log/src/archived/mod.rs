@@ -7,7 +7,6 @@
 mod calls;
 mod compare;
 mod copies;
-mod lost;
 mod mend;
 mod placement;
 mod refill;
@@ -16,6 +15,7 @@ mod witness;
 
 pub(crate) use compare::newest_on_stores;
 pub use mend::Audit;
+pub(crate) use witness::note_last_round;
 pub use witness::{archived_until, is_whole_in};
 
 use crate::links::Links;

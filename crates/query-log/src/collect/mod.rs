@@ -9,7 +9,7 @@ pub use schedule::WAITS_FOR_ARCHIVE;
 pub(crate) use turn::{Place, Turns};
 
 use crate::account::{Account, Finding};
-use crate::archived::{Objects, Replication, newest_on_stores};
+use crate::archived::{Objects, Replication, newest_on_stores, note_last_round};
 use crate::calls::{Read, Release};
 use crate::line::{self, Damaged, Splitter};
 use crate::piece::{Packer, Piece};
@@ -136,6 +136,9 @@ impl QueryLog {
                 outcome => outcome != Replication::Refused,
             };
             rereads = false;
+            if round.id.number > 0 && pass.survey.last_rounds().last().is_none_or(|last| last.id() != round.id) {
+                note_last_round(archive, round.id).await?;
+            }
             let (migrating, is_partial) = (pass.survey.migrating(), pass.bytes_read >= ROUND_BYTES);
             let (RoundId { number, nonce }, slot) = (round.id, head.slot() + u64::from(is_new));
             pass.release(LastRound { number, time: round.time, nonce, slot }, is_copied).await;

@@ -185,9 +185,9 @@ async fn a_backup_mends_an_object_however_many_came_after_it() -> Result<()> {
         cluster.plant(&[crate::rig::entry(4_000_000_000 + second, "later".into())]).await?;
     }
     cluster.archive.damage(&old);
-    assert!(!query_log::is_whole_in(&cluster.archive.archive(), None).await?);
+    assert!(!query_log::is_whole_in(&cluster.archive.archive(), None, None).await?);
     cluster.reader().back_up("admin").await?;
-    assert!(query_log::is_whole_in(&cluster.archive.archive(), None).await?);
+    assert!(query_log::is_whole_in(&cluster.archive.archive(), None, None).await?);
     Ok(())
 }
 

@@ -103,16 +103,20 @@ async fn what_was_past_the_share_is_named_once_the_archive_is_lost_and_the_rest_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_check_fails_only_once_for_what_was_lost_with_the_archive_past_the_share() -> Result<()> {
+async fn a_check_fails_for_what_was_lost_with_the_archive_past_the_share_unless_that_is_accepted() -> Result<()> {
     let cluster = Cluster::of_three_stores().await?;
     cluster.ask_and_archive("lost").await?;
     cluster.lose_second_copies()?;
     cluster.ask_and_archive("kept").await?;
     cluster.lose_archive().await?;
+    cluster.ask_and_archive("later").await?;
+    let known_until = cluster.reader().check().await.unreadable.iter().map(|loss| loss.until).max();
     for nth in 0..20 {
         cluster.ask_and_archive("later").await?;
         let audit = cluster.reader().check().await;
-        assert_eq!((audit.is_clean(), audit.known_losses.is_empty()), (nth > 0, nth == 0), "{nth}: {audit:?}");
+        assert!(!audit.is_clean(), "{nth}: {audit:?}");
+        let audit = audit.accepting_losses_until(known_until);
+        assert!(audit.is_clean() && !audit.known_losses.is_empty(), "{nth}: {audit:?}");
     }
     Ok(())
 }

@@ -62,18 +62,18 @@ async fn a_log_that_has_lost_its_end_or_everything_is_not_whole() -> Result<()> 
     let (archive, earlier) = (cluster.archive.archive(), cluster.archive.image());
     cluster.ask_and_archive("last").await?;
     let reached = cluster.reader().last_round_time().await;
-    assert!(is_whole_in(&archive, reached).await?);
+    assert!(is_whole_in(&archive, reached, None).await?);
     cluster.archive.roll_back(&earlier);
-    assert!(!is_whole_in(&archive, reached).await?);
+    assert!(!is_whole_in(&archive, reached, None).await?);
     cluster.objects().await?.iter().filter(|it| it.starts_with(ROUNDS)).for_each(|it| cluster.archive.remove(it));
-    assert!(!is_whole_in(&archive, Some(Timestamp::MIN)).await?);
+    assert!(!is_whole_in(&archive, Some(Timestamp::MIN), None).await?);
 
     cluster.reader().check().await;
     cluster.objects().await?.iter().filter(|it| it.starts_with(ROUNDS)).for_each(|it| cluster.archive.remove(it));
     assert_eq!(cluster.reader().has_archived_newest().await?, Some(false));
     cluster.reader().check().await;
     assert_eq!(cluster.reader().has_archived_newest().await?, Some(true));
-    assert!(is_whole_in(&archive, reached).await?);
+    assert!(is_whole_in(&archive, reached, None).await?);
     Ok(())
 }
 
@@ -98,9 +98,9 @@ async fn former_stores_that_are_off_are_waited_for_only_while_the_log_lacks_some
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_object_with_no_copy_fails_checks_until_every_store_has_been_asked_and_stays_named() -> Result<()> {
+async fn an_object_with_no_copy_fails_every_check_that_does_not_accept_it_with_every_store_up() -> Result<()> {
     let mut cluster = Cluster::of_three_stores().await?;
-    let archive = cluster.archive.archive();
+    let (archive, mut known_until) = (cluster.archive.archive(), None);
     for _ in 0..2 {
         let earlier = cluster.objects().await?;
         cluster.ask_and_archive(&noise(128 << 10)).await?;
@@ -108,17 +108,41 @@ async fn an_object_with_no_copy_fails_checks_until_every_store_has_been_asked_an
         cluster.archive.damage(&piece.expect("it has one"));
         cluster.lose_second_copies()?;
         cluster.stop(0).await;
-        for _ in 0..2 {
-            assert!(!cluster.reader().check().await.is_clean() && !is_whole_in(&archive, None).await?);
-        }
+        assert!(!cluster.reader().check().await.accepting_losses_until(Some(Timestamp::MAX)).is_clean());
         cluster.start(0).await?;
-        assert_eq!(cluster.reader().check().await.unreadable.len(), 1);
+        // An earlier consent does not reach it, however often it has been found.
+        for _ in 0..2 {
+            let audit = cluster.reader().check().await.accepting_losses_until(known_until);
+            assert!(audit.unreadable.len() == 1 && !audit.is_clean(), "{audit:?}");
+            assert!(!is_whole_in(&archive, None, known_until).await?);
+        }
+        known_until = cluster.reader().check().await.unreadable.iter().map(|loss| loss.until).max();
         for _ in 0..10 {
             cluster.ask_and_archive("later").await?;
         }
         let (audit, named) = (cluster.reader().check().await, cluster.losses().await?);
-        assert!(audit.is_clean() && is_whole_in(&archive, None).await?, "{audit:?}");
+        assert!(!audit.is_clean() && !is_whole_in(&archive, None, None).await?);
+        let audit = audit.accepting_losses_until(known_until);
+        assert!(audit.is_clean() && is_whole_in(&archive, None, known_until).await?, "{audit:?}");
         assert!(!named.is_empty() && named.iter().all(|loss| audit.known_losses.contains(loss)), "{named:?}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_has_lost_just_its_last_slot_or_its_last_round_too_is_not_whole() -> Result<()> {
+    let cluster = Cluster::of(3).await?;
+    let archive = cluster.archive.archive();
+    cluster.ask_and_archive("first").await?;
+    let earlier = cluster.objects().await?;
+    cluster.ask_and_archive("last").await?;
+    assert!(is_whole_in(&archive, None, None).await?);
+    let added = Vec::from_iter(cluster.objects().await?.into_iter().filter(|it| !earlier.contains(it)));
+    for folder in [ROUNDS, "query-log/"] {
+        added.iter().filter(|it| it.starts_with(folder)).for_each(|it| cluster.archive.remove(it));
+        assert!(!is_whole_in(&archive, None, Some(Timestamp::MAX)).await?, "{folder}");
+    }
+    cluster.reader().check().await;
+    assert!(is_whole_in(&archive, None, None).await?);
     Ok(())
 }

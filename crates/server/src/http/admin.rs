@@ -369,18 +369,28 @@ struct CheckReport {
     archive_flaws: Vec<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct CheckParams {
+    /// Parts of the query log that have no copy left are no fault if they end by this RFC 3339 time.
+    #[param(value_type = Option<String>)]
+    known_losses_until: Option<jiff::Timestamp>,
+}
+
 /// Reads the archive and every copy of every file, and recomputes every record and anti-join on a node other than the writer.
-#[utoipa::path(post, path = "/v1/check", responses((status = OK, body = CheckReport), ApiError))]
+#[utoipa::path(post, path = "/v1/check", params(CheckParams), responses((status = OK, body = CheckReport), ApiError))]
 async fn check(
     State(node): App,
     Admin(Caller { user, view }): Admin,
-    _: Params<NoParams>,
+    Params(CheckParams { known_losses_until }): Params<CheckParams>,
 ) -> Result<Json<CheckReport>> {
     drop(view);
-    note(&node, &user, "check everything".into()).await?;
+    let consent = known_losses_until.map(|time| format!(", accepting losses of the query log until {time}"));
+    note(&node, &user, format!("check everything{}", consent.unwrap_or_default())).await?;
     let copies = store::check(&*node.ledger, &node.peers).await?;
     let segments = ingest::audit(&*node.ledger, &node.peers).await?;
-    let query_log = node.query_log.check().await;
+    let query_log = node.query_log.check().await.accepting_losses_until(known_losses_until);
     let mut archive_flaws = crate::restorable::archive_flaws(&node, &copies.archive).await;
     archive_flaws.extend(match node.workpapers.lost_objects(&node.archive).await.map(|lost| lost.len()) {
         Ok(0) => None,

@@ -17,8 +17,8 @@ fn advice(shown: &serde_json::Value) -> Result<Paper> {
 
 /// Waits until `check`, `status --check` and `backup` all pass.
 async fn assert_sound(admin: &Desk) -> Result<()> {
-    let backup = "backup --out sound.json --known-losses-until 2200-01-01T00:00:00Z";
-    for line in ["check", "status --check", backup] {
+    let backup = format!("backup --out {}.json --known-losses-until 2200-01-01T00:00:00Z", rand::random::<u64>());
+    for line in ["check", "status --check", &backup] {
         until(line, || admin.run(0, line)).await?;
     }
     Ok(())
@@ -99,6 +99,8 @@ async fn a_damaged_attachment_of_a_restored_backup_shuts_no_register_and_is_take
             assert_kept(&it, &restored, &shown).await?;
         } else {
             until("it to be given up", || admin.run(0, "breaks give-up")).await?;
+            until("a backup", || admin.is_refused("backup --out backup.json", "it has 1 entries or attachments"))
+                .await?;
         }
         assert_sound(&admin).await?;
     }
