@@ -18,6 +18,9 @@ The disks were in memory. Both builds were release builds, and the later one had
 | Half have answered for a fund | 11.4; 10.9 | 7.1; 6.9 |
 | All have | 12.5; 13.3 | 8.7 |
 
+A third run of the later build was worse: half had answered after 7.6 s and all after 13.9 s, and questions were refused until second 23. A profiler was attached, and the machine's load was over 70.
+The disks were also 40 minutes old by then, so that cluster had a backfill to do. In the other runs they were under ten minutes old.
+
 The changes were not timed apart, but each has a step of its own in the logs.
 
 | Step | Before | After | Change |
@@ -55,5 +58,5 @@ These counts are from after the witnesses were [bounded](bugs/query-log-calls-ev
 
 ## What is left
 
-On one machine 3 s pass between the ledger's return and the last node's first answer, while 24 nodes fill their caches on five cores. That was not profiled.
+On one machine 3 s pass between the ledger's return and the last node's first answer, while 24 nodes fill their caches on five cores. A short profile had no single cause. The handshakes' arithmetic was the largest part, at over a tenth.
 A mirror that has missed over 2 MiB still takes a whole state, which mirrors pass to one another. A member with an empty disk does too.

@@ -3,40 +3,56 @@
 use crate::replication::import_of;
 use crate::rig::{Cluster, eventually};
 use ledger::{Ledger, Revision, State, stored::Versioned};
-use std::time::Duration;
-use tokio::io::{AsyncReadExt, copy};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{io, sync::Arc, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::{runtime::Runtime, time::timeout};
 
-/// Each connection through it ends once it has carried so many `bytes` in either direction.
-async fn ration(listener: TcpListener, place: String, bytes: u64) {
+/// Passes connections on to `place`, and raises `most` to the bytes that any has carried in one direction.
+async fn meter(listener: TcpListener, place: String, most: Arc<AtomicUsize>) {
+    async fn pass(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, most: Arc<AtomicUsize>) -> io::Result<()> {
+        let (mut buffer, mut carried) = (vec![0; 64 << 10], 0);
+        while let bytes @ 1.. = from.read(&mut buffer).await? {
+            carried += bytes;
+            most.fetch_max(carried, Relaxed);
+            to.write_all(&buffer[..bytes]).await?;
+        }
+        Ok(())
+    }
     while let Ok((caller, _)) = listener.accept().await {
         let Ok(callee) = TcpStream::connect(&place).await else { continue };
         caller.set_nodelay(true).and(callee.set_nodelay(true)).ok();
         let (caller, callee) = (caller.into_split(), callee.into_split());
-        for (from, mut to) in [(caller.0, callee.1), (callee.0, caller.1)] {
-            tokio::spawn(async move { copy(&mut from.take(bytes), &mut to).await });
-        }
+        tokio::spawn(pass(caller.0, callee.1, most.clone()));
+        tokio::spawn(pass(callee.0, caller.1, most.clone()));
     }
 }
 
 #[test]
 fn no_member_is_sent_the_whole_state_though_one_lacks_the_last_requests() {
-    let (mut cluster, relays) = (Cluster::running(3), Runtime::new().unwrap());
-    let submit = || cluster.node(0).block_on(cluster.node(0).ledger.submit(import_of(100_000))).ok();
-    eventually("an import of 2 MB", submit);
-    (0..3).for_each(|n| cluster.await_own_vote(n));
-    cluster.kill(2);
-    let mark = cluster.write(0);
-    cluster.kill_all();
+    let (mut cluster, relays, most) = (Cluster::init(3), Runtime::new().unwrap(), Arc::<AtomicUsize>::default());
     for n in 0..3 {
         let (listener, address) = relays.block_on(net::testing::listener());
-        relays.spawn(ration(listener, cluster.address(n), 1 << 20));
+        relays.spawn(meter(listener, cluster.address(n), most.clone()));
         cluster.advertise(n, address);
     }
     cluster.start_all(0..3);
+    let submit = || cluster.node(0).block_on(cluster.node(0).ledger.submit(import_of(100_000))).ok();
+    eventually("an import of 2 MB", submit);
     (0..3).for_each(|n| cluster.await_own_vote(n));
-    cluster.assert_holds(2, &[mark]);
+    // On a starved machine the founder may lose the lead too soon, and its successor sends the whole.
+    eventually("a restart with no large message", || {
+        cluster.kill(2);
+        let mark = cluster.write(0);
+        cluster.kill_all();
+        most.store(0, Relaxed);
+        cluster.start_all(0..3);
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        cluster.assert_holds(2, &[mark]);
+        (most.load(Relaxed) < 1 << 20).then_some(())
+    });
 }
 
 #[test]

@@ -5,11 +5,12 @@ use std::time::Duration;
 /// A question makes several such reads in a row.
 const TOLERATED: Duration = Duration::from_millis(80);
 
-/// The average is of about so many replies, since any bucket has a few that are late by themselves.
+/// The average is of about so many replies, and each counts for at most so long, since any bucket has a few that are late by themselves.
 const SMOOTHING: u32 = 8;
+const LONGEST_DELAY: Duration = TOLERATED.saturating_mul(3);
 
 /// A read is taken to need at most this long by itself. Those of a node that starts may all have waited.
-const LONGEST_UNQUEUED: Duration = Duration::from_millis(200);
+const LONGEST_UNQUEUED: Duration = Duration::from_millis(100);
 
 pub(super) struct Queueing {
     least: Duration,
@@ -26,7 +27,7 @@ impl Queueing {
     /// Says whether they do, now that one `took` so long.
     pub fn note(&mut self, took: Duration) -> bool {
         self.least = self.least.min(took);
-        let delay = took - self.least;
+        let delay = (took - self.least).min(LONGEST_DELAY);
         self.average = (self.average * (SMOOTHING - 1) + delay) / SMOOTHING;
         self.average.min(delay) > TOLERATED
     }
@@ -79,7 +80,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy() {
         let ((_, alone), (median, beside)) = (refill(2 * MINUTE).await, refill(Duration::from_millis(100)).await);
-        assert!(median < LONGEST_UNQUEUED + TOLERATED, "{median:?}");
+        assert!(median < Duration::from_millis(250), "{median:?}");
         assert!(beside > alone * 3 / 4, "{beside} of {alone}");
     }
 

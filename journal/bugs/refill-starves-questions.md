@@ -1,0 +1,13 @@
+# The refill after a restore starved questions at the bucket
+
+**Found by** [the third run at 11 billion events](../where-the-time-goes.md).
+
+**How it showed.** Three minutes after a restore, 186 of 1,006 questions took over 10 s, while the stores fetched 45,000 files.
+
+**Cause.** By reading: stores fetch the only copy of an index at full speed, and slowed down only once their own requests took a second. Questions' reads waited in the same queue.
+
+**Fix.** A store's fetches [give way](../restore-at-size.md#the-refill) while questions' small reads on that node are late.
+
+**Cost.** The refill takes longer under load. A store that reads nothing for questions does not slow down.
+
+**Test.** `a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy`, on a model of a bucket.
