@@ -185,7 +185,7 @@ pub fn run(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
-/// The first of `count` neighbouring ports that are free, and that no harness on this machine has handed out.
+/// The first of `count` neighbouring ports that are free, and that no harness or demo on this machine has claimed.
 ///
 /// A process claims a block of ports by listening on its first until it ends. So a stopped node's port stays its own.
 pub fn free_ports(count: u16) -> u16 {

@@ -30,6 +30,9 @@ const SIGNER_KEY: &str = "signer.key";
 
 const DEFAULT_PORT: u16 = 7400;
 
+/// Free ports are picked from blocks of this size. The harness claims its own in the same way.
+const PORT_BLOCK: u16 = 100;
+
 const START_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -87,7 +90,8 @@ impl Demo {
         fs::create_dir_all(dir.join("logs")).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let lock = fs::File::open(&self.dir)?;
         lock.try_lock().ok().with_context(|| format!("a demo is running in {} already", self.dir.display()))?;
-        let settings = if dir.join(SETTINGS).exists() { self.resume(&dir).await? } else { self.create(&dir).await? };
+        let (settings, _claim) =
+            if dir.join(SETTINGS).exists() { (self.resume(&dir).await?, None) } else { self.create(&dir).await? };
         fs::remove_file(dir.join("cluster.json")).ok();
 
         let mut children = Children::default();
@@ -172,18 +176,14 @@ impl Demo {
         Ok(settings)
     }
 
-    async fn create(&self, dir: &Directory) -> Result<Settings> {
+    async fn create(&self, dir: &Directory) -> Result<(Settings, Option<TcpListener>)> {
         if let Some(name) = OWN_FILES.into_iter().find(|name| dir.join(name).exists()) {
             bail!("a new demo would overwrite {}: use another --dir", self.dir.join(name).display());
         }
         let (profile, nodes) = (self.profile()?.unwrap_or_else(|| "demo".into()), self.nodes.unwrap_or(5));
-        let port = match self.port.unwrap_or(DEFAULT_PORT) {
-            // Below the range that the system hands to outgoing connections.
-            0 => std::iter::repeat_with(|| rand::random_range(10_000..30_000))
-                .take(100)
-                .find(|&port| check_ports(port, nodes).is_ok())
-                .context("found no free ports")?,
-            port => check_ports(port, nodes).map(|()| port)?,
+        let (port, claim) = match self.port.unwrap_or(DEFAULT_PORT) {
+            0 => claim_ports(nodes).map(|(port, claim)| (port, Some(claim)))?,
+            port => check_ports(port, nodes).map(|()| (port, None))?,
         };
         let (chain, kind, registries) = self.prepare(dir, &profile).await?;
         let node = |i: u16| NodeSpec {
@@ -203,8 +203,19 @@ impl Demo {
         let (finality_rpcs, names_finality) = (self.finality_rpcs(), !self.finality_rpcs.is_empty());
         let settings = Settings { profile, port, cluster, finality_rpcs, names_finality };
         dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
-        Ok(settings)
+        Ok((settings, claim))
     }
+}
+
+/// Gives the first of some free ports, and a listener just before them. That keeps other demos off while they are unused.
+fn claim_ports(nodes: u16) -> Result<(u16, TcpListener)> {
+    let claim = |block: u16| {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, block)).ok()?;
+        check_ports(block + 1, nodes).ok().map(|()| (block + 1, listener))
+    };
+    // Below the range that the system hands to outgoing connections.
+    let draw = || rand::random_range(10_000..30_000) / PORT_BLOCK * PORT_BLOCK;
+    std::iter::repeat_with(draw).take(100).find_map(claim).context("found no free ports")
 }
 
 fn check_ports(first: u16, nodes: u16) -> Result<()> {
@@ -364,5 +375,18 @@ impl Children {
     async fn stop(self) {
         self.stopping.send_replace(());
         self.exits.join_all().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn demos_that_start_together_pick_ports_apart() -> Result<()> {
+        let claims = (0..40).map(|_| claim_ports(32)).collect::<Result<Vec<_>>>()?;
+        let ports = std::collections::BTreeSet::from_iter(claims.iter().flat_map(|(first, _)| *first..=first + 96));
+        assert_eq!(ports.len(), 40 * 97);
+        Ok(())
     }
 }

@@ -55,7 +55,8 @@ async fn the_demo_certifies_its_chain_and_resumes() -> Result<()> {
     until("its port to close", || async { require(clients[2].get("/healthz", &[]).await.is_err(), "it answers") })
         .await?;
     busy.batch_execute("SELECT count(*) FROM blocks WHERE block < 100; COMMIT").await?;
-    let process = std::path::PathBuf::from(format!("/proc/{}/exe", node.pid.context("no pid")?));
+    // Its ports are free only once its last thread has ended, and then the demo reaps it.
+    let process = std::path::PathBuf::from(format!("/proc/{}", node.pid.context("no pid")?));
     until("the node to end", || async { require(!process.exists(), "it runs") }).await?;
 
     // It loses its disk, and its command brings it back.
