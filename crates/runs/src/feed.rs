@@ -88,13 +88,14 @@ impl<I: Index> Upkeep<I> {
         }
         feed.absences.observe(view.nodes.iter().filter(|it| !it.health.up).map(|it| (it.info.name.clone(), ())), now);
         let (workers, old, absences) = (&Vec::from_iter(view.workers()), &feed.old, &feed.absences);
+        // A sealer that is back soon still has its entries. Once backfill has ended, everything else would wait for it.
+        let longest_absence = if is_busy { self.config.patience } else { Duration::ZERO };
         let due = |family, blocks| {
             schedule::unindexed::<I>(view, family, blocks).filter_map(move |(segment, span)| {
                 let is_given_up = I::runs(view, family).is_given_up(span);
-                // A sealer that is back soon still has the entries, and may be writing them.
                 let sealer = view.files.get(segment.events).and_then(|file| file.copies.first()).map(|it| &it.node);
                 let absence = sealer.filter(|it| !view.nodes.is_up(it)).map(|it| absences.of(it, now));
-                let is_unheld = is_over || !I::was_offered(family, segment) || absence >= Some(self.config.patience);
+                let is_unheld = is_over || !I::was_offered(family, segment) || absence >= Some(longest_absence);
                 let is_overdue = || self.config.patience.is_zero() || is_settled(old, span);
                 let is_due = is_given_up || (is_unheld && !awaits_compaction(view, segment)) || is_overdue();
                 let indexer = || schedule::indexer(view, workers, segment, is_given_up || absence.is_some());

@@ -1,4 +1,4 @@
-//! First runs during a backfill: lone ones whose store is lost in the middle of their merge, and the tip's.
+//! First runs during a backfill: those of a node that is lost, and the tip's.
 
 use crate::accounts::{BLOCKS, NEVER, covers, history, holds_the_chains_legs, unmerged};
 use crate::rig::{HISTORY, Rig, node};
@@ -6,7 +6,7 @@ use accounts::{Family, Upkeep, UpkeepConfig};
 use bytes::Bytes;
 use corvid::Span;
 use ingest::Parts;
-use ledger::runs::{RunChange, Shape};
+use ledger::runs::{RunChange, RunTask, Shape};
 use ledger::{Command, CopyName, File, FileCopy, Grant, Health, Ledger, State, Task};
 use runs::MergePolicy;
 use std::ops::Range;
@@ -118,4 +118,17 @@ async fn the_tips_legs_do_not_wait_in_a_run_of_history() {
     Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
     let view = rig.until("wrote a run", |view| !view.accounts.of(BALANCES).by_id.is_empty()).await;
     assert!(view.accounts.of(BALANCES).is_uncovered(Span::new(0, HISTORY)));
+}
+
+#[tokio::test]
+async fn after_backfill_the_legs_of_a_sealer_that_is_down_do_not_wait_for_the_other_runs() {
+    let rig = history().await;
+    rig.start();
+    rig.certifies(BLOCKS).await;
+    let [x, _] = HOLDERS.map(|name| rig.ledger.join(node(name, "", name == "x")) as Arc<dyn Ledger>);
+    let _endless_run = Grant::acquire(&x, Some(Task::Accounts(BALANCES, RunTask::Build))).await.unwrap();
+    let incarnation = rig.ledger.vitals().incarnation();
+    rig.ledger.apply(Command::SetHealth { node: "worker".into(), incarnation, health: Health::DOWN }).unwrap();
+    Upkeep::start(unmerged(), x, rig.store.clone());
+    rig.until("indexed history", |view| covers(view, BLOCKS)).await;
 }
