@@ -1,5 +1,7 @@
 # Finding the wallets that are below zero
 
+*The crossings in memory were replaced by [suspects in the stored sums](suspects.md). What is marked has not changed.*
+
 ## The problem
 
 [A fund's sum hid a wallet's negative balance](bugs/sum-hides-a-negative-wallet.md). [An earlier entry](negative-balances.md) expected the index by account to lift that. It has the facts, but not at a fund's price: a page of holdings reads a few stored sums, and each wallet is a seek in every run.

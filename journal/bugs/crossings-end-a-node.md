@@ -12,3 +12,4 @@ Charging each question for its copy would have kept the node alive, but refused 
 **Cost.** A look-up searches each run. The one shared copy still takes about 100 bytes for each crossing, and the cache counts no more than a quarter of its size for one fund.
 
 **Test.** `neither_a_new_block_nor_a_provisional_question_copies_the_earlier_crossings`. It tests the new structure, so it was not seen to fail.
+Both went when [suspects](../suspects.md) replaced the crossings. `a_wallet_with_more_dips_than_a_question_holds_is_judged_all_the_same` has such a wallet now.

@@ -9,6 +9,6 @@
 **Fix.** A node [follows each wallet's balances once](../wallets-below-zero.md). A fund's row is marked `negative` if a wallet is below zero in that asset, in holdings, statements and both kinds of reconciliation. So no threshold sets its difference aside.
 Wallets that add up to zero have no row, and are still counted. A replay checks the marks, and warns of what an earlier certificate hid.
 
-**Cost.** A node's first question about a fund reads all its wallets' legs. The design has the figures. Certificates that count a negative balance of a fund need the fifth format.
+**Cost.** A node's first question about a fund read all its wallets' legs, until [that was mended](each-node-traces-every-fund.md). Certificates that count a negative balance of a fund need the fifth format.
 
 **Tests.** `a_funds_sum_hides_no_wallets_negative_balance`, `a_replay_finds_the_negative_balance_that_a_sum_hides_and_refutes_a_false_mark_or_count`, and every random question of the model of holdings.

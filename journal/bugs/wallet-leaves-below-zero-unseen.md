@@ -10,6 +10,6 @@
 Holdings at a later block stay unmarked, since none of their figures has that wallet. A package of them warns [once a run of its transactions is saved](package-drops-a-saved-runs-warnings.md). The script that showed it is [adapted](../patches/wallet-that-leaves-below-zero-is-hidden.patch) for that.
 
 **Cost.** A fund of one wallet is now traced too, for a period in which it joins or leaves. A replay keeps those balances in memory.
-A list of movements still goes by the sum of the wallets that join or leave in one block.
+A list of movements was [mended later](movements-hide-a-wallet-that-leaves-with-another.md).
 
 **Test.** `a_wallet_that_leaves_below_zero_is_warned_of_and_replayed`, and the model's random statements.
