@@ -32,6 +32,9 @@ The changes were not timed apart, but each has a step of its own in the logs.
 Two changes came after these runs. The second for latecomers now counts from when the members at hand met, so the wait for silent ones covers it.
 And a mirror that has resumed saves its state 15 to 30 s later. A new generation had made every node's save due at once.
 
+The independent test's own script, whose four members share one core, then ran once on a release build with all of these. Half of its nodes confirmed W after 5.4 s under load, and after 5.5 s without.
+On 0.7.0 that test had found 20.5 s under load.
+
 ## The head start
 
 An [earlier entry](silent-peers.md) declined to have each member work out the first state, as a second way into a generation. It is still one way: Raft installs a snapshot. Only the bytes come from elsewhere.
