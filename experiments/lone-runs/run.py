@@ -1,10 +1,10 @@
-"""One backfill on twelve local nodes in three zones beside MinIO, with a fault, in one line of seconds and bytes an event.
+"""One backfill on twelve local nodes in three zones beside MinIO, in one line of seconds and bytes an event.
 
     run.py HARNESS BINARY CHAIN FAULT [SWITCH=VALUE ...]
 
-BINARY is built with switches.patch. CHAIN is a folder with a profile.toml, and keeps the oracle. FAULT is none, pause (20 s),
-freeze, destroy or zone, and strikes once 55% of history is stored. It takes the ports from LEDGERPROOF_PORTS, and MinIO from
-MINIO_BIN. See journal/lone-runs.md.
+BINARY is built with switches.patch. CHAIN is a folder with a profile.toml, and keeps the oracle and the logs. FAULT is
+none, pause (20 s), freeze, destroy or zone, and strikes once 55% of history is stored, or the share in FAULT_AT. It
+takes the ports from LEDGERPROOF_PORTS, and MinIO from MINIO_BIN. See journal/lone-runs.md.
 """
 
 import contextlib
@@ -23,7 +23,7 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 
-NODES, MEMBERS, FAULT_AT, LIMIT_S = 12, 3, 0.55, 150
+NODES, MEMBERS, LIMIT_S = 12, 3, 150
 SMALL = {"LP_RUN_MIB": "16", "LP_SHARD_MIB": "4", "LP_ACCOUNT_MIB": "12"}
 
 harness, binary, chain, fault, *switches = sys.argv[1:]
@@ -53,7 +53,7 @@ def get(url: str, token: str) -> str:
 
 def strike(url: str, token: str, victims: list[subprocess.Popen[bytes]]) -> None:
     stored = 0
-    while stored < FAULT_AT * events:
+    while stored < float(environment.get("FAULT_AT", "0.55")) * events:
         time.sleep(0.1)
         try:
             stored = json.loads(get(f"{url}/v1/status", token))["stored_events"]
@@ -75,7 +75,8 @@ def watch(url: str, token: str) -> None:
             with contextlib.suppress(OSError):
                 status = json.loads(get(f"{url}/v1/status", token))
                 figures = [status[it] for it in ("stored_events", "unindexed_events", "index_backlog")]
-                print(f"{time.time() - began:.1f}", *figures, dict(Counter(it["task"] for it in status["leases"])), file=log)
+                leases = dict(Counter(it["task"] for it in status["leases"]))
+                print(f"{time.time() - began:.1f}", *figures, leases, file=log)
 
 
 def cpu_seconds(process: subprocess.Popen[bytes]) -> float:
@@ -117,17 +118,13 @@ def measure() -> str:
     counts: Counter[str] = Counter()
     for file in (folder / "bytes").glob("*[0-9]"):
         counts.update({name: int(count) for name, count in map(str.split, file.read_text().splitlines())})
-    for url in urls:
-        for name, count in re.findall(r"\n\w*archive_file_(read|written)_bytes\w* (\d+)", get(f"{url}/metrics", token)):
-            counts[f"of-archive:{name}"] += int(count)
     (folder / "bytes.log").write_text("".join(f"{name} {count / events:.2f}\n" for name, count in counts.most_common()))
     between = sum(count for name, count in counts.items() if not name.startswith("of-")) / events
     to_bucket = sum(count for name, count in counts.items() if name.startswith("of-bucket")) / events
     verdict = "right" if "every answer is right" in report else "NOT FINISHED"
-    return (
-        f"W, holdings, nothing owed: {seconds} s, {verdict}; between nodes {between:.0f}, to the bucket {to_bucket:.0f}, "
-        f"from it {counts['of-archive:read'] / events:.0f}; CPU {sum(map(cpu_seconds, nodes)):.0f} + {cpu_seconds(minio):.0f} s"
-    )
+    sent = f"between nodes {between:.0f}, to the bucket {to_bucket:.0f}"
+    cpu = f"CPU {sum(map(cpu_seconds, nodes)):.0f} + {cpu_seconds(minio):.0f} s"
+    return f"W, holdings, nothing owed: {seconds} s, {verdict}; {sent}; {cpu}"
 
 
 try:
