@@ -37,9 +37,8 @@ impl Local {
         if placement == Placement::Lone {
             return Ok((on_stores(1, Vec::new()).await?, Vec::new()));
         }
-        let is_passed_over = |it: &Archived| {
-            it.is_troubled() && self.config.slack.is_zero() && !is_crowded && !(is_for_cache && it.is_replying())
-        };
+        let is_passed_over =
+            |it: &Archived| it.is_troubled() && !it.is_replying() && self.config.slack.is_zero() && !is_crowded;
         let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !is_passed_over(it)))
         else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
