@@ -1,6 +1,6 @@
 //! A store behind a link that carries short messages well, and long ones slowly or not at all.
 
-use crate::cluster::{Cluster, noise, until};
+use crate::cluster::{Cluster, PATIENCE, noise, until};
 use archive::{Fault, Memory};
 use ledger::{Command, File, RecordStep, Roles};
 use std::sync::Arc;
@@ -66,6 +66,16 @@ async fn a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload() {
     let grant = cluster.grant("n1").await;
     let files = cluster.store("n1").put(vec![(grant.next_name(), noise(40_000_000))], Priority::Bulk).await.unwrap();
     assert!(files[0].archived.is_some());
+
+    // A write that crawls does not make the next pass the folder over.
+    let is_archived = async || {
+        let files = cluster.store("n1").put(vec![(grant.next_name(), noise(512 << 10))], Priority::Bulk).await;
+        files.unwrap()[0].archived.is_some()
+    };
+    folder.set(Fault::Narrow(200_000));
+    tokio::time::timeout(PATIENCE, async { while !is_archived().await {} }).await.unwrap();
+    folder.set(Fault::None);
+    assert!(is_archived().await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
