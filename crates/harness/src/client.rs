@@ -234,6 +234,15 @@ impl Client {
         Ok(self.post("/v1/sql", &json!({"sql": sql})).await?.ok().context(sql.to_owned())?["rows"].take())
     }
 
+    /// The ledger's revision, as the node confirms it.
+    pub async fn revision(&self) -> Result<u64> {
+        let me = self.respond(self.http().get(format!("{}/v1/me", self.url))).await?;
+        let (status, revision) = (me.status(), me.headers().get(LEDGER_REVISION).cloned());
+        let body = me.text().await?;
+        ensure!(status.is_success(), "HTTP {}: {body}", status.as_u16());
+        Ok(revision.context("/v1/me names no revision")?.to_str()?.parse()?)
+    }
+
     pub async fn watermark(&self) -> Result<Option<u64>> {
         Ok(self.get("/v1/watermark", &[]).await?.ok()?["block"].as_u64())
     }

@@ -1,5 +1,6 @@
 //! The scenario file. `docs/internals/testing.md` describes each key.
 
+use super::crowd::Crowd;
 use crate::load::Plan;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -12,6 +13,8 @@ pub struct Scenario {
     pub seed: u64,
     /// Each node's options, as in `init --node`.
     pub nodes: Vec<String>,
+    /// Further nodes, which [`Scenario::read`] adds to the end of `nodes`.
+    pub crowd: Option<Crowd>,
     #[serde(default = "two")]
     pub sources: usize,
     /// Seconds of load with no fault, once history is certified and before any lane that has no `at_progress`.
@@ -26,6 +29,8 @@ pub struct Scenario {
     pub analysts: usize,
     /// Each node's `cache_mib`. With it, the archive is a bucket.
     pub cache_mib: Option<u64>,
+    /// Each node's `segment_blocks`. Small segments keep the ledger busy.
+    pub segment_blocks: Option<u64>,
     /// Seconds that are added to each reply of the archive throughout. With it, the archive is a bucket.
     pub archive_distance: Option<f64>,
     #[serde(default, rename = "lane")]
@@ -54,6 +59,9 @@ pub struct Lane {
     /// Strikes just before a checkpoint is published, which is the worst moment for lag.
     #[serde(default)]
     pub before_checkpoint: bool,
+    /// Other nodes hear nothing of the victims while a fault lasts, as if their machines were gone.
+    #[serde(default)]
+    pub silent: bool,
     /// How many faults in all. By default each is used once.
     pub times: Option<usize>,
     /// Runs on the other nodes once `lasts` is up, and each fault goes on until it has ended.
@@ -75,6 +83,10 @@ pub enum Service {
 #[serde(rename_all = "snake_case")]
 pub enum Aim {
     Leader,
+    /// A member of the ledger that does not lead.
+    Follower,
+    /// So many nodes of the crowd.
+    Crowd(usize),
     TipOwner,
     Random,
     /// Every node of a random zone.
@@ -87,7 +99,7 @@ pub enum Aim {
 
 impl Aim {
     pub fn is_wide(self) -> bool {
-        !matches!(self, Self::Leader | Self::TipOwner | Self::Random)
+        !matches!(self, Self::Leader | Self::Follower | Self::TipOwner | Self::Random)
     }
 }
 
@@ -106,6 +118,14 @@ pub enum Action {
     Dumb,
     /// The node is cut off from one other node only.
     Split,
+    /// It receives at most so many kilobits a second.
+    Narrow(u32),
+    /// Killed, and started again without its saved copy of the ledger's state.
+    ColdStart,
+    /// Both: the fault begins with that start.
+    NarrowStart(u32),
+    /// So many new wallets are imported. No node is struck.
+    Import(usize),
     /// Its wall clock jumps by this many seconds, and back afterwards.
     Clock(i64),
     /// Killed, and started again on an empty disk.
@@ -194,10 +214,14 @@ impl Scenario {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let scenario: Self = toml::from_str(text)?;
+        let mut scenario: Self = toml::from_str(text)?;
+        scenario.nodes.extend(scenario.crowd.iter().flat_map(|it| vec![it.options.clone(); it.count]));
         corvid_sim::Profile::parse(&scenario.chain.to_string())?;
         ensure!((2..=super::network::MAX_NODES).contains(&scenario.nodes.len()), "too few or too many nodes");
         ensure!(scenario.sources > 0 && scenario.calm >= 0.0, "it needs a source, and `calm` cannot be negative");
+        let crowd_roles = scenario.crowd.as_ref().map(|crowd| option(&crowd.options, "roles=").unwrap_or_default());
+        let is_light = |roles: &str| roles.contains("query") && !roles.contains("ledger");
+        ensure!(crowd_roles.is_none_or(is_light), "a crowd needs `roles` with query and without ledger");
         let last_roles = scenario.nodes.last().and_then(|options| option(options, "roles="));
         ensure!(
             !scenario.uses(Action::changes_members)
@@ -209,6 +233,8 @@ impl Scenario {
             ensure!(0.0 <= lane.lasts.0 && lane.lasts.0 <= lane.lasts.1, "`lasts` must be [least, most]");
             ensure!(lane.gap >= 0.0 && lane.after >= 0.0, "`gap` and `after` cannot be negative");
             let aims = |aims: [Aim; 2]| aims.iter().any(|aim| lane.targets.contains(aim));
+            let exceeds_crowd = |aim: &Aim| matches!(*aim, Aim::Crowd(count) if count > scenario.crowd_size());
+            ensure!(!lane.targets.iter().any(exceeds_crowd), "the crowd is too small for a lane's targets");
             let destroys = lane.faults.iter().any(|action| matches!(action, Action::Wipe | Action::FlipBits(_)));
             ensure!(!(destroys && aims([Aim::Most, Aim::All])), "losing most disks at once is outside the fault model");
             let can_restore = !scenario.uses(|it| *it == Action::FullDisk || it.changes_members());
@@ -248,7 +274,12 @@ impl Scenario {
 
     /// What it adds to each node's configuration.
     pub fn settings(&self) -> String {
-        self.cache_mib.map(|mib| format!("cache_mib = {mib}")).unwrap_or_default()
+        let settings = [("cache_mib", self.cache_mib), ("segment_blocks", self.segment_blocks)];
+        settings.iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", (*value)?))).collect()
+    }
+
+    pub fn crowd_size(&self) -> usize {
+        self.crowd.as_ref().map_or(0, |crowd| crowd.count)
     }
 
     /// Each node's.
@@ -281,7 +312,7 @@ mod tests {
             }
             Ok(faults)
         };
-        assert!(faults_in("short")? > 0 && faults_in("long")? >= 200);
+        assert!(faults_in("short")? > 0 && faults_in("large")? > 0 && faults_in("long")? >= 200);
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! What can be done to one node's disk and clock.
+//! What can be done to one node's disk, cores and clock.
 
 use crate::process::run;
 use anyhow::{Context, Result};
@@ -71,6 +71,11 @@ pub fn wipe(dir: &Path) -> Result<()> {
     run(Command::new("find").arg(dir).args(["-mindepth", "1", "-delete"])).map(drop)
 }
 
+/// Deletes a mirror's saved state, if it has one.
+pub fn forget_mirror(dir: &Path) -> Result<()> {
+    run(Command::new("rm").arg("-f").arg(dir.join("ledger/mirror"))).map(drop)
+}
+
 /// Flips up to `count` bits, and returns how many. Each top folder is as likely to be hit as any other, or the few
 /// files of the ledger would hide among the many of the store.
 pub fn flip_bits(dir: &Path, count: usize, rng: &mut StdRng) -> Result<usize> {
@@ -96,6 +101,20 @@ fn flip_bit(path: &Path, rng: &mut StdRng) -> std::io::Result<()> {
     let (offset, mut byte) = (rng.random_range(0..file.metadata()?.len().max(1)), [0]);
     file.read_exact_at(&mut byte, offset)?;
     file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)
+}
+
+/// The command that runs another on this share of the cores that this process may use.
+pub fn on_share_of_cores(share: f64) -> Result<Vec<String>> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let allowed =
+        status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).context("no list of cores")?;
+    let mut cores = Vec::new();
+    for span in allowed.trim().split(',') {
+        let (first, last) = span.split_once('-').unwrap_or((span, span));
+        cores.extend((first.parse::<u32>()?..=last.parse()?).map(|core| core.to_string()));
+    }
+    cores.truncate((share * cores.len() as f64).max(1.0) as usize);
+    Ok(vec!["taskset".into(), "--cpu-list".into(), cores.join(",")])
 }
 
 /// The command that runs another with libfaketime, its wall clock offset by what [`set_clock`] puts in `file`.

@@ -3,6 +3,7 @@
 mod apart;
 mod archive;
 mod checker;
+mod crowd;
 mod file;
 mod machine;
 mod nemesis;
@@ -25,7 +26,7 @@ use crate::load::Load;
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Recorder, now};
 use crate::wait::{require, until};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use archive::Archive;
 use checker::Checker;
 use file::{Action, Lane};
@@ -54,6 +55,9 @@ const EVENTS_AUDITED: u64 = 400_000;
 const MOST_PASSES: usize = 20;
 
 const UNMINED_BLOCK: u64 = 900_000_000;
+
+/// So many nodes of a crowd get the load and the audits. The others are only watched.
+const CROWD_UNDER_LOAD: usize = 2;
 
 /// Further members of the ledger have no vote.
 const MAX_VOTERS: usize = 5;
@@ -92,7 +96,7 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
         let nemesis =
             Nemesis::new(scenario, &chain, &cluster, &archive, &recorder, checker.as_ref(), succession.as_ref());
         tokio::select! {
-            inflicted = inflict(scenario, &nemesis) => inflicted?,
+            inflicted = inflict_watched(scenario, &nemesis) => inflicted?,
             Some(failed) = OptionFuture::from(newcomers.as_ref().map(|it| it.ask_forever(scenario.seed))) => failed?,
         }
         begin("healing")?;
@@ -148,9 +152,14 @@ fn build_cluster(
     let do_all_vote = members <= MAX_VOTERS;
     ensure!(do_all_vote || !scenario.uses(|it| *it == Action::Withhold), "`withhold` needs every ledger node to vote");
     cluster.configure(&scenario.settings())?;
+    cluster.clients.truncate(cluster.clients.len() - scenario.crowd_size().saturating_sub(CROWD_UNDER_LOAD));
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
+        }
+        let crowd = scenario.crowd.as_ref().filter(|crowd| index >= scenario.nodes.len() - crowd.count);
+        if let Some(share) = crowd.and_then(|crowd| crowd.cores) {
+            node.process.wrap(machine::on_share_of_cores(share)?);
         }
         node.process.wrap(on_host(index));
         if scenario.uses(|action| *action == Action::FullDisk) {
@@ -158,6 +167,12 @@ fn build_cluster(
         }
     }
     Ok(cluster)
+}
+
+async fn inflict_watched(scenario: &Scenario, nemesis: &Nemesis<'_>) -> Result<()> {
+    let inflicted = inflict(scenario, nemesis);
+    let Some(watch) = &nemesis.watch else { return inflicted.await };
+    watch.during(inflicted).await.inspect(|()| print!("{}", watch.summary())).with_context(|| watch.summary())
 }
 
 async fn inflict(scenario: &Scenario, nemesis: &Nemesis<'_>) -> Result<()> {

@@ -2,12 +2,14 @@
 
 use super::archive::Archive;
 use super::checker::Checker;
+use super::crowd::{self, Watch};
 use super::file::{Action, Aim, Lane, Scenario, Service};
+use super::network::{self, Cut};
 use super::succession::Succession;
 use super::voters::{Standing, Voters};
 use super::{node_faults, service};
 use crate::chain::Chain;
-use crate::client::Client;
+use crate::client::{Client, NodeStatus};
 use crate::cluster::Cluster;
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::wait::{require, until, within};
@@ -32,6 +34,9 @@ pub struct Nemesis<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) recorder: &'a Recorder,
     pub(super) checker: Option<&'a Checker<'a>>,
+    /// Only a scenario with a crowd has one.
+    pub(super) watch: Option<Watch<'a>>,
+    crowd_size: usize,
     archive: &'a Archive,
     succession: Option<&'a Succession<'a>>,
     settings: String,
@@ -67,6 +72,8 @@ impl<'a> Nemesis<'a> {
             cluster,
             recorder,
             checker,
+            watch: scenario.crowd.as_ref().map(|crowd| Watch::new(crowd, cluster)),
+            crowd_size: scenario.crowd_size(),
             archive,
             succession,
             settings: scenario.settings(),
@@ -120,7 +127,8 @@ impl<'a> Nemesis<'a> {
         rng: &mut StdRng,
     ) -> Result<()> {
         let loses_data = action.loses_data() || lane.meanwhile.as_ref().is_some_and(|it| it.uses(&Action::loses_data));
-        let has_no_victim = action.hits_the_archive() || action.changes_members();
+        let has_no_victim =
+            action.hits_the_archive() || action.changes_members() || matches!(action, Action::Import(_));
         let is_wide = aim.is_wide() || has_no_victim || lane.meanwhile.is_some();
         let disk = OptionFuture::from((loses_data && outer.is_none()).then(|| self.disk.lock())).await;
         let _wide = OptionFuture::from((is_wide && outer.is_none()).then(|| self.wide.lock())).await;
@@ -138,6 +146,9 @@ impl<'a> Nemesis<'a> {
         }
         let struck = [taken, &victims].concat();
         let inner = lane.meanwhile.as_ref().map(|inner| (inner, StdRng::from_rng(rng)));
+        self.watch.iter().for_each(|watch| watch.set_struck(&victims, true));
+        let silences = victims.iter().filter(|_| lane.silent).map(|&victim| network::silence(victim));
+        let silences = silences.collect::<Result<Vec<_>>>()?;
         let hold = async {
             sleep(lasts).await;
             if let Some((inner, rng)) = inner {
@@ -145,13 +156,18 @@ impl<'a> Nemesis<'a> {
             }
             OptionFuture::from(lane.serves.map(|service| self.await_service(service, action, &struck)))
                 .await
-                .unwrap_or(Ok(()))
+                .transpose()?;
+            silences.into_iter().try_for_each(Cut::mend)
         };
         let what = if action.hits_the_archive() {
             self.archive.strike(action, hold).await.map(|()| action.name())?
         } else if let Some(succession) = self.succession.filter(|_| action.changes_members()) {
             tokio::try_join!(succession.replace(self.cluster, *action == Action::ReplaceDead), hold)?;
             action.name()
+        } else if let Action::Import(wallets) = *action {
+            let named = self.spared(taken).into_iter().take(self.nodes.len() - self.crowd_size);
+            crowd::import(&Vec::from_iter(named.cloned()), wallets).await?;
+            hold.await.map(|()| action.name())?
         } else if *action == Action::TotalLoss {
             self.cluster.lose_everything(self.chain).await?;
             hold.await?;
@@ -163,10 +179,11 @@ impl<'a> Nemesis<'a> {
             let names: Vec<&str> = victims.iter().map(|&victim| &*self.cluster.nodes[victim].name).collect();
             format!("{action:?} {aim:?} {}{notes}", names.join(" "))
         };
+        self.watch.iter().for_each(|watch| watch.set_struck(&victims, false));
         let reach = match (aim, action) {
             _ if has_no_victim => Reach::Wide,
             (Aim::All, Action::Kill) => Reach::AllNodes,
-            (Aim::All | Aim::Most, _) => Reach::Wide,
+            (Aim::All | Aim::Most | Aim::Crowd(_), _) => Reach::Wide,
             (Aim::Zone | Aim::LeadersZone, _) => Reach::OneZone,
             _ => Reach::OneNode,
         };
@@ -204,7 +221,12 @@ impl<'a> Nemesis<'a> {
         let mut free: Vec<usize> = (0..self.nodes.len()).filter(|node| !taken.contains(node)).collect();
         let holder = || async {
             let status = self.cluster.status().await?;
-            let name = if aim == Aim::TipOwner { status.tip_owner } else { status.leader };
+            let follows = |it: &NodeStatus| it.voter == Some(true) && status.leader.iter().any(|name| *name != it.name);
+            let name = match aim {
+                Aim::TipOwner => status.tip_owner,
+                Aim::Follower => status.nodes.into_iter().rfind(follows).map(|node| node.name),
+                _ => status.leader,
+            };
             let victim = self.cluster.nodes.iter().position(|node| Some(&node.name) == name.as_ref());
             victim.context("nobody has that role")
         };
@@ -212,7 +234,7 @@ impl<'a> Nemesis<'a> {
             let victim = holder().await?;
             Ok((victim, self.nodes[victim].try_lock()?))
         };
-        if matches!(aim, Aim::Leader | Aim::TipOwner)
+        if matches!(aim, Aim::Leader | Aim::Follower | Aim::TipOwner)
             && let Ok((victim, held)) = within(AIM_LIMIT, "the target", aimed).await
         {
             return (vec![victim], aim, vec![held]);
@@ -222,6 +244,10 @@ impl<'a> Nemesis<'a> {
         }
         match aim {
             Aim::All => {}
+            Aim::Crowd(count) => {
+                free.retain(|&node| node >= self.nodes.len() - self.crowd_size);
+                free.truncate(count);
+            }
             Aim::Most => free.truncate(self.nodes.len() / 2 + 1),
             Aim::Zone | Aim::LeadersZone => {
                 let leader =

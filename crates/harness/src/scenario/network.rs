@@ -8,8 +8,7 @@ use anyhow::{Result, ensure};
 use std::process::Command;
 use std::sync::atomic::{AtomicU16, Ordering};
 
-/// Node addresses share one /24.
-pub const MAX_NODES: usize = 200;
+pub const MAX_NODES: usize = 500;
 
 /// Rule priorities from 1 up to this come before the routing table, which has 32,766.
 const PRIORITIES: u16 = 32_765;
@@ -17,7 +16,7 @@ const PRIORITIES: u16 = 32_765;
 pub const ROUTER: &str = "10.42.0.1";
 
 pub fn address(node: usize) -> String {
-    format!("10.42.0.{}", node + 11)
+    format!("10.42.{}.{}", node / 200, node % 200 + 11)
 }
 
 /// The command that runs another on a node's host.
@@ -63,15 +62,32 @@ pub struct Cut {
 
 impl Flow {
     pub fn cut(self) -> Result<Cut> {
-        static CUTS: AtomicU16 = AtomicU16::new(0);
-        let priority = 1 + CUTS.fetch_add(1, Ordering::Relaxed) % PRIORITIES;
         let port = self.port.map(|port| format!("ipproto tcp dport {port}")).unwrap_or_default();
-        ip(&format!("rule add priority {priority} iif to{} to {} {port} blackhole", self.from, address(self.to)))?;
-        Ok(Cut { priority })
+        Cut::of(&format!("iif to{} to {} {port}", self.from, address(self.to)))
     }
 }
 
+/// Drops all that a node sends to other nodes. If its process dies, they then get no reset and no refusal.
+pub fn silence(node: usize) -> Result<Cut> {
+    Cut::of(&format!("iif to{node}"))
+}
+
+/// Limits what a node receives to so many kilobits a second, or ends that.
+pub fn set_width(node: usize, kilobits: Option<u32>) -> Result<()> {
+    let change = match kilobits {
+        Some(rate) => format!("add dev to{node} root tbf rate {rate}kbit burst 4000 latency 100ms"),
+        None => format!("del dev to{node} root"),
+    };
+    run(Command::new("tc").arg("qdisc").args(change.split(' '))).map(drop)
+}
+
 impl Cut {
+    fn of(packets: &str) -> Result<Self> {
+        static CUTS: AtomicU16 = AtomicU16::new(0);
+        let priority = 1 + CUTS.fetch_add(1, Ordering::Relaxed) % PRIORITIES;
+        ip(&format!("rule add priority {priority} {packets} blackhole")).map(|_| Self { priority })
+    }
+
     pub fn mend(self) -> Result<()> {
         ip(&format!("rule del priority {}", self.priority)).map(drop)
     }

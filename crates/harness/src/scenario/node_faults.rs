@@ -1,7 +1,7 @@
 //! What can be done to some nodes at once.
 
 use super::file::Action;
-use super::network::{Cut, Flow};
+use super::network::{self, Cut, Flow};
 use super::{clock_file, machine};
 use crate::cluster::{Cluster, Node, kill_together};
 use anyhow::{Result, ensure};
@@ -24,7 +24,22 @@ pub async fn strike(
     let nodes = || victims.iter().map(|&victim| &cluster.nodes[victim]);
     let each = |act: &dyn Fn(&Node) -> Result<()>| block_in_place(|| nodes().try_for_each(act));
     let (kill, start) = (|| kill_together(nodes()), || each(&|node| node.process.start()));
+    let narrow = |kilobits| victims.iter().try_for_each(|&victim| network::set_width(victim, kilobits));
+    let forget = || kill().and_then(|()| each(&|node| machine::forget_mirror(&node.dir)));
     match *action {
+        Action::Narrow(kilobits) | Action::NarrowStart(kilobits) => {
+            narrow(Some(kilobits))?;
+            if matches!(action, Action::NarrowStart(_)) {
+                forget().and_then(|()| start())?;
+            }
+            hold.await?;
+            narrow(None)?;
+        }
+        Action::ColdStart => {
+            forget()?;
+            hold.await?;
+            start()?;
+        }
         Action::Kill | Action::Wipe => {
             kill()?;
             if *action == Action::Wipe {
