@@ -172,7 +172,18 @@ fn build_cluster(
 async fn inflict_watched(scenario: &Scenario, nemesis: &Nemesis<'_>) -> Result<()> {
     let inflicted = inflict(scenario, nemesis);
     let Some(watch) = &nemesis.watch else { return inflicted.await };
-    watch.during(inflicted).await.inspect(|()| print!("{}", watch.summary())).with_context(|| watch.summary())
+    // Otherwise the backfill would be over before the crowd has started and the state has grown.
+    let is_in_backfill = scenario.lanes.iter().any(|lane| lane.at_progress.is_some());
+    let held = nemesis.chain.replicas.iter().filter(|_| is_in_backfill);
+    let signal_sources = |signal| held.clone().try_for_each(|source| source.process.signal(signal));
+    signal_sources("STOP")?;
+    let inflicted = async {
+        signal_sources("CONT")?;
+        inflicted.await
+    };
+    let watched = watch.during(inflicted).await;
+    signal_sources("CONT")?;
+    watched.inspect(|()| print!("{}", watch.summary())).with_context(|| watch.summary())
 }
 
 async fn inflict(scenario: &Scenario, nemesis: &Nemesis<'_>) -> Result<()> {
