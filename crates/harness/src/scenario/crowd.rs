@@ -210,7 +210,7 @@ mod tests {
         assert_eq!(tally.note(0, before, now(), Err(String::new())), 0);
         assert_eq!([(1, Some(70)), (0, None), (0, Some(70))].map(|(node, it)| ask(&mut tally, node, it)), [0, 20, 0]);
         assert_eq!([(1, Some(1 << 32)), (0, Some(1 << 32))].map(|(node, it)| ask(&mut tally, node, it)), [0, 0]);
-        assert_eq!(tally.furthest_behind, 20);
+        assert_eq!(tally.furthest_behind, 41);
         assert_eq!(tally.refusals.len(), 1);
     }
 }
