@@ -30,3 +30,33 @@ A message had up to 1,024 requests of any size, and now has 1 MiB. Requests wait
 
 **Cost.** A mirror on a narrow link loses 0.7 s or more at the start of each burst of large messages. A member sends more of an import itself, and may use a whole gigabit while it sends both requests and snapshots.
 Where no link carries 3 MB/s, every mirror leaves once, and most are then fed by members.
+
+## What was run
+
+All of it was on one machine that others shared, once each unless it says more.
+
+| Case, on a debug build | Before, in the independent test | After |
+|---|---|---|
+| Eight imports beside a query node at 800 kbit/s | 66 and 96 questions refused by sound nodes | None, and no answer took a second |
+| Six nodes that start just after one at 2 Mbit/s | No answer for 47 s or more | Answers from the second second |
+| An import beside a follower at 2 Mbit/s | Three of eight nodes refused for 10 s | None refused |
+| 3.6 MB at 2 Mbit/s, with an outage every 10 s | No end after 12.8 MB | 18 s and 4.1 MB |
+| 1 MB at 256 kbit/s, twice | No end after 3.5 MB | 60 and 64 s. The snapshot came at the second try, after 35 s, and the feed broke four more times in catching up |
+
+The follower at 2 Mbit/s had its 4.8 MB after about 25 s, in place of 45. Why was not traced.
+
+**Refusals in a large import.** A million wallets among 22 processes had cost 14 of 1,109 questions. I first blamed the relays, which applied before they passed on.
+But with that gone, 11 of 2,828 were still refused while a second cluster shared the four cores. With the cores to itself, five imports cost none, no feed broke, and the slowest answer took 1.4 to 1.6 s, always at the import's end.
+There every node joins, checks and hashes the whole fund in one request, and all do so at the same moment. So by these timings the cause is cores that are shared, and not the feed. The work was not spread over the parts, since a fund's digest begins with its number of rows.
+
+**[Crowds](../docs/internals/testing.md#crowds).**
+
+| Run | Result |
+|---|---|
+| The crowd of CI, on 0.7.0 | It fails, in three runs of three: a node that started behind a narrow relay stays behind. The member that is behind costs refusals for about 330 revisions, which is within that scenario's limit. It is too idle for a ring |
+| The same on this build | It passes on two cores in 56 s. A heavier draft passed with slow syncs, and did not end in 330 s on one core that a compiler shared |
+| 64 nodes and 80 MB, debug, on 16 cores | No node stayed behind. **It failed**, for 12 refusals among 19,480 answers, of which the first five came at the end of one import of a million wallets. It also showed mirrors [crowding at one follower](bugs/mirrors-stay-with-a-lagging-member.md) |
+| 408 nodes, release, on 16 cores | **It failed before its first fault.** The members had no cores of their own, and kept no leader for long |
+| 108 nodes, release, on 8 cores, of which the crowd had 5 | It passed, with no refusal among 18,948 answers |
+
+In the runs of 64 and 108 nodes the backfill was over before the faults began, so the sources are now paused until then. Neither large scenario has run on 32 cores.
