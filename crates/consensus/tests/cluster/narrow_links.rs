@@ -15,7 +15,7 @@ const BYTE_TIME: Duration = Duration::from_micros(4);
 /// What else may be wrong with the way to a member.
 #[derive(Default)]
 struct Link {
-    /// No connection gets more than 100 kB through in either direction, so only short messages pass.
+    /// Short messages pass, but no connection gets more than 100 kB of long ones through.
     is_choked: AtomicBool,
     /// Each connection stands still for 2 s after each megabyte.
     has_outages: AtomicBool,
@@ -26,7 +26,10 @@ async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &Link) -> 
     while let bytes @ 1.. = from.read(&mut buffer).await? {
         let is_out = link.has_outages.load(Ordering::Relaxed) && (total + bytes) >> 20 > total >> 20;
         tokio::time::sleep(BYTE_TIME * bytes as u32 + Duration::from_secs(2) * u32::from(is_out)).await;
-        (total, choked) = (total + bytes, if link.is_choked.load(Ordering::Relaxed) { choked + bytes } else { 0 });
+        total += bytes;
+        if bytes > 4000 && link.is_choked.load(Ordering::Relaxed) {
+            choked += bytes;
+        }
         while choked > 100_000 && link.is_choked.load(Ordering::Relaxed) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
