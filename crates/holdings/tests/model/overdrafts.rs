@@ -104,7 +104,7 @@ async fn a_later_piece_hides_no_wallet_that_went_below_zero_in_a_gap() {
     }
     let mut as_of = world.as_of(26 * 64 - 1, FundsVersion(1));
     let sums = &mut std::sync::Arc::make_mut(&mut as_of.view).sums;
-    sums.files = sums.files.clone().into_iter().filter(|it| !it.1.region.reaches(corvid::Span::single(0))).collect();
+    sums.files = sums.files.clone().into_iter().filter(|it| !it.1.region.reaches(corvid::Span::new(0, 1536))).collect();
     let answer = ready(async || world.nodes[0].holdings(&as_of, &Subject::Fund("large".into())).await).await;
     assert_eq!((answer.holdings[0].amount.to_string(), answer.warnings.negative_balances), ("6000".into(), 1));
 }
