@@ -35,14 +35,18 @@ Questions get the suspects in the same calls as the sums, and a direct sum notes
 - An empty window was kept too, and reading "the rest" after it recursed until the stack ended.
 - The first version listed all of a wallet's suspects and dips before it picked the page's. With 2.5 million negative items a node peaked at 2.6 GiB. It now picks first, and a wallet with over 16,384 dips in a window is read again for the page's tokens.
 
+- **We underrated the look back for hot wallets,** and expected three to five times their legs. At 11 billion events it became the whole tail: merges ended after 210 s, and the sums had not at 400.
+  A job looked for 6 to 138 s, and each job of the tip for 24 to 54 s, while the hot wallets' few holders were swamped. The last jobs had a 400th of history each, and still read back through most of it.
+  A job now has the holders measure the opening balances first. Over 16 MiB, it stores that wallet's dips as they are. This moves the cost to questions about those funds, which read the wallet for their own tokens. It has not run at that size.
+
 ## Cost
 
-Nothing ran between machines, and the jobs' added work was not timed. In `harness wallets --events 20000000 --workers 1 --seconds 1 --seed 7511`, the largest fund's first page took 4.3 CPU-ms and read 0.08 MB.
+The jobs' added work was not timed. In `harness wallets --events 20000000 --workers 1 --seconds 1 --seed 7511`, the largest fund's first page took 4.3 CPU-ms and read 0.08 MB.
 That is one run of a debug build on a shared machine. With the crossings in memory it had taken 21 to 45 CPU-ms and read 1.3 MB, and 0.7.0 takes 5 to 7.
 
-- A sound fund's first question reads nothing but its stored sums. A test loses all events and runs to show that.
+- A sound fund's first question reads nothing but its stored sums, unless it has a very busy wallet. A test loses all events and runs to show that.
 - A job, and a direct sum of several wallets, decode and sort each leg once more.
-- A job that does not begin at block 0 reads earlier blocks. For a hot wallet we expect three to five times its legs in all, since its popular tokens are covered late. A job logs that time if it is over a second.
+- A job that does not begin at block 0 reads earlier blocks. That is up to about 16 MiB for a wallet. A job logs that time if it is over a second.
 - **A fund with true negative balances pays for each question,** where the first fix paid once. It reads one wallet for each such asset in the answer. If false tokens have reached most wallets, whole holdings cost about as much as a direct sum.
   A piece could mark a suspect as certain through its end, and the later sums could show that the asset has not moved. That is not built.
 - A job holds its suspects at about 160 bytes each, which its reservation does not count.

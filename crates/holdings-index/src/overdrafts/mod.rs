@@ -224,6 +224,8 @@ impl Notes {
         let summed = |end| self.seen.iter().filter(move |it| it.span.start < end).flat_map(|it| &it.summed).copied();
         let unseen = summed(self.stored_end).chain(self.seen.iter().flat_map(|it| &it.crowded).copied());
         leads.unseen = unseen.filter(|&it| it != Address::ZERO && is_judged(it)).unique().collect();
+        // Their balances are read in any case.
+        let suspected = BTreeSet::from_iter(leads.suspects.iter().map(|it| it.1).dedup());
         let is_kept = self.stored_end == 0 && self.seen.iter().all(|it| it.kept.is_some());
         for Seen { span, dips, .. } in self.seen.iter().map(Arc::as_ref) {
             let is_all = period.is_empty() && *span == Span::new(0, period.end);
@@ -231,7 +233,7 @@ impl Notes {
             for dip in dips.iter().filter(|it| matters(&it.asset, it.wallet, it.tally) && (it.lasts || !is_all)) {
                 if is_all && tallies(&dip.asset).len() == 1 {
                     leads.overdrawn.insert(dip.asset);
-                } else if !is_kept && !summed.contains(&dip.wallet) {
+                } else if !is_kept && !summed.contains(&dip.wallet) && !suspected.contains(&dip.wallet) {
                     to_cover.push(*dip);
                 } else {
                     leads.suspects.push((dip.asset, dip.wallet));

@@ -183,3 +183,28 @@ async fn a_wallet_with_more_dips_than_a_question_holds_is_judged_all_the_same() 
     let answer = ready(async || world.nodes[0].holdings(&as_of, &subject).await).await;
     assert_eq!((answer.holdings.len(), answer.warnings.negative_balances), (0, 17_000));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_does_not_look_back_through_a_very_busy_wallet_and_questions_still_judge_it() {
+    let gift = |nth: u64| {
+        let token = Address::left_padding_from(&(nth + 1).to_be_bytes());
+        transfer(nth / 8, token, STRANGER, wallet(0), U256::MAX >> 8)
+    };
+    let first = Address::with_last_byte(1);
+    let paid = [first, token(0)].map(|token| transfer(1600, token, wallet(0), wallet(3), U256::ONE));
+    let events: String = (0..8000).map(gift).chain(paid).collect();
+    let mut world = World::of_layout(142, &events, true, Layout::Patient).await;
+    world.ledger.apply(Command::ImportFunds([("large".into(), stakes(12))].into())).unwrap();
+    let mut read = Vec::new();
+    for checkpoints in [24, 2] {
+        world.backfill(checkpoints).await;
+        world.until_indexed().await;
+        let (as_of, subject) = (world.as_of(world.end() - 1, FundsVersion(1)), Subject::Fund("large".into()));
+        let whole = ready(async || world.nodes[0].holdings(&as_of, &subject).await).await;
+        assert_eq!(whole.warnings.negative_balances, read.len() as u64);
+        world.store.files_read.lock().clear();
+        ready(async || world.nodes[0].holding(&as_of, &subject, first.into()).await).await;
+        read.push(world.files_of_runs().iter().any(|it| world.store.files_read.lock().contains(it)));
+    }
+    assert!(read[1], "the job has covered the payment, so it has read the wallet's history");
+}

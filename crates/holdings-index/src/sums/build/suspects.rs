@@ -4,7 +4,7 @@ use crate::HoldingsError;
 use crate::overdrafts::{DIPS_PER_READ, Dip, Index, uncovered};
 use crate::sums::Config;
 use crate::sums::legs::{Legs, MOST_READS_AT_ONCE, events_in};
-use accounts::Family;
+use accounts::{Detail, Family, TokenRange, Want};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -14,6 +14,9 @@ use store::blocking;
 use tokio::time::Instant;
 
 const WALLETS_PER_READ: usize = 4096;
+
+/// A wallet is very busy if its opening balances take more than this part of what a file holds.
+const FILE_SHARE: u64 = 2;
 
 /// The dips of all its wallets that no earlier blocks cover, in order.
 pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Result<Vec<Dip>, HoldingsError> {
@@ -28,7 +31,7 @@ pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Resu
         .buffer_unordered(config.threads)
         .map_ok(|dips| stream::iter(dips.chunks(DIPS_PER_READ).map(|some| Ok(some.to_vec())).collect_vec()))
         .try_flatten()
-        .map_ok(|dips| uncovered(index, dips, (floor, span)).boxed())
+        .map_ok(|dips| of_dips(index, dips, (floor, span), config).boxed())
         .try_buffer_unordered(MOST_READS_AT_ONCE)
         .try_concat()
         .boxed()
@@ -38,6 +41,37 @@ pub async fn of_job(index: Index<'_>, legs: &Arc<Legs>, config: &Config) -> Resu
         tracing::debug!(%span, floor, wallets = wallets.len(), suspects, seconds, "a job has looked for wallets below zero");
     }
     Ok(blocking(move || (suspects.sort_unstable(), suspects).1).await)
+}
+
+/// A very busy wallet's dips all stay suspects. Some are covered only near block 0, so each of its many jobs would read most of its
+/// history, all from the same few stores. A question reads that once, and only for its own tokens.
+async fn of_dips(
+    index: Index<'_>,
+    dips: Vec<Dip>,
+    (floor, span): (Height, Span),
+    config: &Config,
+) -> Result<Vec<Dip>, HoldingsError> {
+    if floor >= span.start {
+        return Ok(dips);
+    }
+    let wallets = dips.iter().map(|it| it.wallet).dedup().collect_vec();
+    let before = Want {
+        span: Span::new(floor, span.start),
+        detail: Detail::Net,
+        tokens: TokenRange::ALL,
+        only: None,
+        only_names: false,
+    };
+    let sizes = index.accounts.sizes(index.view, Family::Balances, &wallets, &before, true).await;
+    let busy = wallets
+        .into_iter()
+        .zip(sizes)
+        .filter(|it| it.1 > config.file_bytes as u64 / FILE_SHARE)
+        .map(|it| it.0)
+        .collect_vec();
+    let (mut left, others): (Vec<_>, Vec<_>) = dips.into_iter().partition(|it| busy.binary_search(&it.wallet).is_ok());
+    left.extend(uncovered(index, others, (floor, span)).await?);
+    Ok(left)
 }
 
 /// How far a job may look back from `start` without a long scan. What it leaves uncovered only costs questions a read.
