@@ -48,6 +48,7 @@ The follower at 2 Mbit/s had its 4.8 MB after about 25 s, in place of 45. Why wa
 **Refusals in a large import.** A million wallets among 22 processes had cost 14 of 1,109 questions. I first blamed the relays, which applied before they passed on.
 But with that gone, 11 of 2,828 were still refused while a second cluster shared the four cores. With the cores to itself, five imports cost none, no feed broke, and the slowest answer took 1.4 to 1.6 s, always at the import's end.
 There every node joins, checks and hashes the whole fund in one request, and all do so at the same moment. So by these timings the cause is cores that are shared, and not the feed. The work was not spread over the parts, since a fund's digest begins with its number of rows.
+That may not be all. On a later release build nine imports on four cores cost no refusal, but the mirrors' slowest answer took 1.7 to 3.1 s, rising with each import, and the members' at most 0.5 s. That was not traced.
 
 **[Crowds](../docs/internals/testing.md#crowds).**
 
