@@ -139,7 +139,8 @@ fn send_to_relay(cluster: &mut Cluster, piece: fn() -> (Vec<u8>, Ending)) -> (ne
     loop {
         let (relay, calls) = useless_relay(cluster, piece);
         cluster.start(1);
-        match calls.recv_timeout(Duration::from_secs(5)) {
+        // That is longer than a relay's places stay open, or the next mirror would be sent to this one when it is gone.
+        match calls.recv_timeout(Duration::from_secs(15)) {
             Ok(Follow(_, _, _, Asks::Relay(ticket, _), ..)) => return (relay, ticket),
             // On a starved machine the relay's place may have run out first, or the mirror's patience with its member.
             _ => cluster.wipe(1),

@@ -29,7 +29,7 @@ const GIANT_TARGET: Duration = Duration::from_secs(5);
 const P99_TARGET: Duration = Duration::from_millis(50);
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-const ANSWER_LIMIT: Duration = Duration::from_secs(600);
+const ANSWER_LIMIT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {

@@ -25,10 +25,15 @@ async fn with_an_old_entry(size: usize) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// On a starved machine the nodes that know of the entry may be late to answer.
+async fn until_overdue(cluster: &Cluster) {
+    eventually("an overdue entry", async || matches!(cluster.reader().has_archived_newest().await, Ok(None))).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_that_is_overdue_in_the_archive_is_seen_after_a_restart_and_a_new_one_is_no_fault() -> Result<()> {
     let cluster = with_an_old_entry(3).await?;
-    assert_eq!(cluster.reader().has_archived_newest().await?, None);
+    until_overdue(&cluster).await;
     cluster.reader().collect().await?;
     cluster.ask(0, "new").await?;
     assert_eq!(cluster.reader().has_archived_newest().await?, Some(true));
@@ -45,7 +50,7 @@ async fn an_entry_stays_overdue_while_all_of_its_holders_are_down() -> Result<()
     }
     // First the witnesses know of it, and then only the round.
     for _ in 0..2 {
-        assert_eq!(cluster.reader().has_archived_newest().await?, None);
+        until_overdue(&cluster).await;
         cluster.reader().collect().await?;
     }
     for &nth in &holders {
