@@ -1,14 +1,13 @@
 # A restore at 11B events
 
 In [the third large run](where-the-time-goes.md), `restore` took 52 s and the first answer came 31 s after the nodes' start. The target is 60 s in all. For minutes afterwards 18% of the questions took over 10 s.
-The changes below come from reading the code. None was timed on a cluster.
+The changes below come from reading the code. [The fourth large run](where-the-time-goes.md#the-fourth-run) then showed the first answer sooner, and no gain from the refill's change, which it had with the bound of 200 ms.
 
 ## The command
 
-It read the record, listed the packs, and only then made its roll call of 25 s. The roll call now begins first. A cluster that starts after it has to add an entry to the record, which makes the take-over fail as before.
+It reads the record, lists the packs, and only then makes its roll call of 25 s. We had the roll call begin first (28651567), and left operators at least 10 s to read the archive's age.
 
-The manual tells operators to read how new the archive is, and to interrupt the command if that is wrong. The roll call had given them 25 s for that. They now have what is left of it, and 10 s at least.
-Keeping the full time only on a terminal was rejected: the gain would have gone to benchmarks alone.
+That was taken back. At 11B events it only brought 52 s down to 46. And an existing test, `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call`, rests on the old order, in which the other copies are called before this one. The restore still refused there, but for another reason, so the test no longer showed what it is for.
 
 ## The start
 

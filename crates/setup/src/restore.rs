@@ -13,14 +13,9 @@ use consensus::Record;
 use corvid::B256;
 use futures::TryFutureExt;
 use jiff::Timestamp;
-use std::{path::PathBuf, time::Duration};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use std::path::PathBuf;
 
 const ADMIN: &str = "recovery";
-
-/// What an operator has to read how new the archive is, however little is left of the roll call.
-const TIME_TO_INTERRUPT: Duration = Duration::from_secs(10);
 
 const WAYS_ON: &str =
     "Stop every node first, or give --take-over, which stops them for good, or --rehearse, which leaves them alone";
@@ -155,12 +150,6 @@ impl Restore {
     }
 
     async fn take_over(&self, old: &Predecessor) -> Result<ClusterFile> {
-        // The roll call runs while the record is read. A cluster that starts after it adds an entry, and so is noticed too.
-        let mut roll_call = JoinSet::new();
-        if !self.take_over {
-            let archive = old.archive.clone();
-            roll_call.spawn(async move { archive.call_roll().await });
-        }
         let mut record = old.record().await?;
         let archive = Choice { archive: Some(old.location.clone()) };
         // A new chain key is checked while the old cluster still runs.
@@ -168,7 +157,6 @@ impl Restore {
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
         let mut survey = Survey::of(old);
         self.check_record(&mut survey, &record).await?;
-        let told = Instant::now();
         // A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
         let mut others =
             Copies::of(&old.archive, &old.keys.archive, old.named_place().cloned(), self.accept_older_copy);
@@ -178,12 +166,11 @@ impl Restore {
             founding.begin()?;
             Record::stop(&old.archive, founding.cluster()).await?;
             // The old nodes answer until they have read that.
-            sleep(Archive::ROLL_CALL_TIME).await;
+            tokio::time::sleep(Archive::ROLL_CALL_TIME).await;
             record = old.record().await?;
-        } else if let Some(node) = roll_call.join_next().await.expect("it was spawned above")?? {
+        } else if let Some(node) = old.archive.call_roll().await? {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
-        sleep_until(told + TIME_TO_INTERRUPT).await;
         // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
         let copies = others.unused(None).await?;
         let (rescue, is_older_copy) = (survey.rescue(&record.state).await?, self.is_older_copy(old, &record).await?);
