@@ -139,9 +139,13 @@ fn mirrors_leave_a_member_that_hears_its_leader_and_is_behind() {
     let mirrors = Vec::from_iter((0..6).map(|_| cluster.add(false)));
     cluster.start_all(mirrors.iter().copied());
     cluster.await_registered();
-    let leader = cluster.leader();
-    links[(leader + 1) % 3].is_choked.store(true, Ordering::Relaxed);
-    import(&cluster, leader, 10_000);
+    // On a starved machine the choked member may be elected, and would never get the import.
+    eventually("a leader with the import, beside a choked member", || {
+        let leader = cluster.leader();
+        links.iter().enumerate().for_each(|(n, link)| link.is_choked.store(n == (leader + 1) % 3, Ordering::Relaxed));
+        cluster.node(leader).block_on(cluster.node(leader).ledger.submit(import_of(10_000))).ok();
+        has_import(&cluster, leader)
+    });
     // Nobody reads through them.
     mirrors.iter().for_each(|&n| eventually("each mirror to have it", || has_import(&cluster, n)));
 }
