@@ -35,6 +35,9 @@ found it, its cause, the fix and the wrong guesses.
 - [replacing-a-leader](replacing-a-leader.md): voters compare the leader with one another, and three options that were not built
 - [large-imports](large-imports.md): five million wallets in one change
 - [relay-tickets](relay-tickets.md): why no ring of mirrors can wait for each other
+- [mirrors-go-by-progress](mirrors-go-by-progress.md): one rule of pace for relays and members, and the runs of crowds
+- [restart-under-load](restart-under-load.md): overlapping the steps of a founding, and a first snapshot that each member makes itself
+- [restore-at-size](restore-at-size.md): an overlapped roll call that was taken back, and a refill that gives way to questions
 
 ## The archive
 
@@ -93,6 +96,10 @@ found it, its cause, the fix and the wrong guesses.
 - [index-by-account](index-by-account.md): the whole design of the index by account, and its first figures. It replaces most of the holdings index below
 - [upgrade-to-0.7.0](upgrade-to-0.7.0.md): the time and the disk that the index takes in an upgrade, and what this release's stored data has
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
+- [lone-runs](lone-runs.md): first runs with one copy against several under four faults, every byte that is still sent, and the limit anew
+- [backfill-phases](backfill-phases.md): the order of merges, waves of sums, and a model of the schedule at full size
+- [one-machine](one-machine.md): the size of a small cluster's runs, judging writes by progress, threads' memory, and the cipher
+- [after-a-backfill](after-a-backfill.md): why holdings wait just after W, and what a giant's jobs may have waited for
 - [account-format](account-format.md): what a leg costs in bytes and CPU, and lanes for busy accounts
 - [account-backfill](account-backfill.md): what that index costs a backfill, first runs that stay with their writers, and the zero address
 - [backfill-stragglers](backfill-stragglers.md): one slow server of a bucket, merges during a backfill, and smaller last runs
@@ -163,6 +170,7 @@ found it, its cause, the fix and the wrong guesses.
 - [warnings-of-a-query](warnings-of-a-query.md): a query has the warnings of its calls
 - [keys-of-caches](keys-of-caches.md): what each cache's key must have
 - [wallets-below-zero](wallets-below-zero.md): finding the wallets that are below zero
+- [suspects](suspects.md): how jobs that know no earlier balance store the wallets that may be below zero
 - [owners-and-memory](owners-and-memory.md): how every task gets an owner, what waits for memory and what is refused, and why questions have no single counter.
 
 ## An auditor's work

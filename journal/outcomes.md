@@ -7,6 +7,32 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 Where a row here is about a bug that also has one further down, this one is the later. [The independent tests](independent-check-of-0.8.0.md) found many of these.
 
+### Backfill, large clusters, and the third test of backups
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| [`backup` replaced the last copy of entries that its cluster had never heard of](bugs/backup-replaces-entries-it-does-not-list.md) | Fixed | | `a_backup_replaces_no_file_with_entries_that_an_older_archive_lacked_or_has_others_for` |
+| [A loss of the query log that a check had noted passed with nobody's consent](bugs/noted-loss-passes-unasked.md) | Fixed | | `a_lost_part_of_the_query_log_fails_each_check_and_restore_that_is_not_told_of_it` |
+| [A planned restore shut out the rounds of the query log since its backup](bugs/restore-misses-the-log-since-the-backup.md) | Fixed | | `a_restore_refuses_a_query_log_that_has_gone_back_since_its_backup` |
+| [A package left out the warnings of its saved runs](bugs/package-drops-a-saved-runs-warnings.md) | Fixed | | `each_warning_of_a_saved_run_is_in_the_package_of_the_fund_that_it_is_about` |
+| [Each node read every fund's history after each start](bugs/each-node-traces-every-fund.md) | Fixed | [Design](suspects.md) | `a_nodes_first_question_about_a_sound_fund_reads_no_leg_that_its_stored_sums_have` |
+| [A movement hid a wallet that left below zero beside another](bugs/movements-hide-a-wallet-that-leaves-with-another.md) | Fixed, but for a sum of zero | [Design](suspects.md) | `a_negative_balance_is_marked_unless_it_has_the_zero_addresss` |
+| [A mirror on a narrow link was made a relay](bugs/narrow-relay-stalls-others.md) | Fixed | [Design](mirrors-go-by-progress.md) | `a_mirror_leaves_a_relay_that_trickles` |
+| [Mirrors stayed with a member that was behind](bugs/mirrors-stay-with-a-lagging-member.md) | Fixed | [Design](mirrors-go-by-progress.md) | `mirrors_leave_a_member_that_hears_its_leader_and_is_behind` |
+| [A node that was behind could be sent whole states for ever](bugs/slow-snapshot-is-sent-for-ever.md) | Fixed, but for a link that keeps resetting connections | [Design](mirrors-go-by-progress.md) | `a_mirror_gets_a_snapshot_that_takes_longer_than_the_time_between_outages` |
+| [`status` did not say whose problem it printed](bugs/status-names-no-node.md) | Fixed | | `a_problem_is_printed_with_the_nodes_that_have_it` |
+| [K248: restarted members worked on an outdated state](bugs/members-work-on-an-outdated-state.md) | Fixed | [restart-under-load](restart-under-load.md) | `a_member_shows_nothing_of_its_disk_until_it_has_caught_up` |
+| [K250: a start waited 20 s for a member that hung again](bugs/start-waits-for-a-member-that-hangs-again.md) | Fixed | [restart-under-load](restart-under-load.md) | `a_member_that_stood_still_before_is_not_awaited_for_longer_when_it_hangs_again` |
+| [Each node called every other for the query log](bugs/query-log-calls-every-node.md) | Fixed | [restart-under-load](restart-under-load.md#the-connections) | `a_late_archive_does_not_make_a_writer_call_every_node` |
+| [The refill after a restore starved questions](bugs/refill-starves-questions.md) | Open. A fix works in a model, and not at 11B events | [restore-at-size](restore-at-size.md) | `a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy` |
+| [The tip's legs could have a whole run of history refused](bugs/the-tips-legs-in-a-run-of-history.md) | Fixed | [Lone runs](lone-runs.md) | `the_tips_legs_do_not_wait_in_a_run_of_history` |
+| [The locator's last merge waited 70 s after a large backfill](bugs/locator-yielded-to-the-tip.md) | Fixed | [Phases](backfill-phases.md) | `many_workers_merge_without_waiting_for_the_index_by_account` |
+| [A fenced range cost its worker a whole run](bugs/a-fenced-range-cost-a-whole-run.md) | Fixed | [One machine](one-machine.md) | `a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place` |
+| [A write that was advancing was given up](bugs/an-advancing-write-was-given-up.md) | Fixed | [One machine](one-machine.md) | `a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload` |
+| [The checker slept through its signal, and a scenario never ended](bugs/checker-sleeps-through-its-signal.md) | Fixed | | `test_sigterm_stops_the_clients_whichever_thread_it_is_given_to`, `a_run_that_never_ends_fails_with_the_ends_of_its_logs`, `test_a_job_past_its_limit_fails_with_its_output_and_its_processes` |
+| [Demos that started together could pick the same ports](bugs/demos-pick-the-same-ports.md) | Fixed | | `demos_that_start_together_pick_ports_apart` |
+| [Tests that raced what they tested](bugs/tests-that-raced-their-subject.md) | Fixed | | `a_scan_of_the_breaks_reserves_its_memory_before_it_reads_and_ends_with_its_statement`, `a_scan_that_finds_too_many_legs_is_given_up_once_and_fewer_blocks_are_read` |
+
 ### The archive, backups and restores
 
 | Bug | Outcome | Journal | Test |
@@ -139,7 +165,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A signer's other history made no dispute](bugs/signers-other-history-goes-unseen.md) | Fixed | | `a_signers_other_history_is_a_dispute_though_it_is_shorter_or_no_endpoint_is_up` |
 | [A full disk cut the list of breaks](bugs/full-disk-cuts-a-list-silently.md) | Fixed | | `a_full_disk_is_an_error_whatever_a_check_has_found_and_a_closed_pipe_is_none` |
 | [Mirrors waited for each other in a ring](bugs/mirrors-wait-in-a-ring.md) (K246, K247) | Fixed on one machine. Not yet run on many | [Design](relay-tickets.md) | `in_no_order_of_referrals_do_mirrors_wait_for_each_other` |
-| [A node that was behind could be sent whole states for ever](bugs/slow-snapshot-is-sent-for-ever.md) | Three causes are fixed. It still happens on very narrow links | | `a_relay_sends_no_whole_state_to_a_mirror_whose_member_has_the_requests` |
 | [A slow disk's reads left their queue](bugs/slow-disk-leaves-its-queue.md) (K258) | Fixed | | `a_slow_device_keeps_its_queue_and_is_given_only_a_few_reads_at_once` |
 | [A demo's node died at once on SIGTERM](bugs/demo-node-dies-on-sigterm.md) | Fixed | | `the_demo_certifies_its_chain_and_resumes` |
 | [A test of merges failed by chance](bugs/sixteen-runs-rest-as-five.md) (K275) | The test was wrong, and is replaced | | `runs_that_are_all_there_when_merging_begins_become_one` |
@@ -165,8 +190,8 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [`restore` took an absent query log for an empty one](bugs/absent-log-passes-for-an-empty-one.md) | Fixed | | `a_restore_refuses_an_archive_that_lacks_the_end_of_the_query_log_or_all_of_it` |
 | [After a restart, `status` vouched for a query log that was only in the spools](bugs/restart-hides-an-unarchived-log.md) | Fixed | | `an_entry_that_is_overdue_in_the_archive_is_seen_after_a_restart_and_a_new_one_is_no_fault` |
 | [Two former stores that were off kept a new archive from counting as whole](bugs/stopped-former-stores-hold-up-the-archive.md) | Fixed | | `former_stores_that_are_off_are_waited_for_only_while_the_log_lacks_something` |
-| [A lost part of the query log failed every later `check` and `restore`](bugs/lost-part-of-the-log-fails-checks-for-good.md) | Fixed | | `an_object_with_no_copy_fails_checks_until_every_store_has_been_asked_and_stays_named` |
-| [Provisional questions about many negative items ended a node](bugs/crossings-end-a-node.md) | Fixed | [Design](wallets-below-zero.md) | `neither_a_new_block_nor_a_provisional_question_copies_the_earlier_crossings` |
+| [A lost part of the query log failed every later `check` and `restore`](bugs/lost-part-of-the-log-fails-checks-for-good.md) | Fixed | | `an_object_with_no_copy_fails_every_check_that_does_not_accept_it_with_every_store_up` |
+| [Provisional questions about many negative items ended a node](bugs/crossings-end-a-node.md) | Fixed | [Design](suspects.md) | `a_wallet_with_more_dips_than_a_question_holds_is_judged_all_the_same` |
 | [A statement hid a wallet that left below zero](bugs/wallet-leaves-below-zero-unseen.md) | Fixed | [Design](wallets-below-zero.md) | `a_wallet_that_leaves_below_zero_is_warned_of_and_replayed` |
 | [`period diff` hid a wallet's negative balance](bugs/period-diff-hides-a-negative-wallet.md) | Fixed | | `a_restated_sum_hides_no_wallets_negative_balance` |
 | [The advice for one table's total dropped a row of another](bugs/drop-takes-another-tables-row.md) | Fixed | | `a_refusal_names_every_table_that_would_lose_a_row_by_its_advice` |
@@ -175,9 +200,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Rounded books got a break for leaving out wallets of dust](bugs/omitted-dust-wallets-get-a-break.md) | Fixed | | `rounded_books_need_no_rows_for_the_wallets_that_round_to_zero` |
 | [The subtotal of a group of one row was summed with it](bugs/subtotal-of-one-row.md) | Fixed | | `the_subtotal_of_a_group_of_one_row_is_found` |
 | [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
-| [A mirror on a narrow link is made a relay](bugs/narrow-relay-stalls-others.md) | Open | | None |
-| [Mirrors stay with a member that is behind](bugs/mirrors-stay-with-a-lagging-member.md) | Open | | None |
-| [`status` does not say which node stays behind](bugs/status-names-no-lagging-node.md) | Open | | None |
 | [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
 | [One hung disk and one restart stop the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Open. No fix has been tried | | `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum` |
@@ -203,7 +225,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | A hung disk stops its whole node | Open | | None |
 | A node that is cut from the bucket holds up new ABIs | Open | | None |
 | Small attachments overrun a small cache | Open | | None |
-| K248: restarted members work on an outdated state | Open | | None |
 | K265: a restore of 11 billion events serves badly for minutes | Open | | None |
 
 ## Against 0.6.0
