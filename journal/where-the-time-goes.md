@@ -267,3 +267,7 @@ The mirrors, the order of merges, the copies of first runs and the restart were 
 3. *What do the steps cost whose figures were lost or never taken?* Those are questions at random blocks, the imports, the million-wallet fund's answer, a zone that loses its power, and the time until every kind of question is served after a restart and after a restore.
 
 The script's new steps were first rehearsed on the fewest machines that have three zones.
+
+In that run the search for wallets below zero became the whole tail. A fix moves part of that cost to questions, and no local chain has wallets that are busy enough to show either side. So the backfill and the questions alone are repeated:
+
+4. *Does the main job end with that fix, and what do the busiest funds' questions pay for it?*
