@@ -51,7 +51,7 @@ Each cell is one run of seed 7502: seconds to all holdings, and until nothing is
 | A zone frozen | 23.2, 26.2 | 21.9, 29.3 | 140, 67 | 158, 96 |
 
 **Lone runs take 30% off the bucket's bytes and 18% off all that is sent, and we keep them.** MinIO used 13 to 16 CPU-seconds in place of 18 to 24. On loopback bytes are cheap, so the seconds show only that no fault stalls either design.
-They differ by less than runs of one design do: the pause outlasts the backfill, and so is the freeze again. The gain comes from fewer copies, and is not yet timed between machines.
+They differ by less than runs of one design do: the pause outlasts the backfill, and so is the freeze again. The gain comes from fewer copies, and [the fourth large run](where-the-time-goes.md#the-fourth-run) has its bytes between machines.
 
 With the zone lost and merges dropped whole, the figures were 21.6 and 29.4 s, and 145 and 69 bytes. So at this size keeping shards gains little, since a merge takes two seconds. We keep it for the large size, where one shard alone takes half a minute.
 

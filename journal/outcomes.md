@@ -26,6 +26,9 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Each node called every other for the query log](bugs/query-log-calls-every-node.md) | Fixed | [restart-under-load](restart-under-load.md#the-connections) | `a_late_archive_does_not_make_a_writer_call_every_node` |
 | [The refill after a restore starved questions](bugs/refill-starves-questions.md) | Open. A fix works in a model, and not at 11B events | [restore-at-size](restore-at-size.md) | `a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy` |
 | [The tip's legs could have a whole run of history refused](bugs/the-tips-legs-in-a-run-of-history.md) | Fixed | [Lone runs](lone-runs.md) | `the_tips_legs_do_not_wait_in_a_run_of_history` |
+| [The search for wallets below zero never let a large cluster fall idle](bugs/suspects-look-back-through-hot-wallets.md) | Fixed | [Design](suspects.md) | `a_job_does_not_look_back_through_a_very_busy_wallet_and_questions_still_judge_it` |
+| [A slow node keeps its job of sums](bugs/slow-node-keeps-its-sums.md) | Open. No fix has been tried | | None |
+| [`status` takes silence for a query log with nothing overdue](bugs/silence-vouches-for-the-query-log.md) | Open. No fix has been tried | | `known_issue_an_overdue_entry_is_vouched_for_while_all_who_know_of_it_are_silent` |
 | [The locator's last merge waited 70 s after a large backfill](bugs/locator-yielded-to-the-tip.md) | Fixed | [Phases](backfill-phases.md) | `many_workers_merge_without_waiting_for_the_index_by_account` |
 | [A fenced range cost its worker a whole run](bugs/a-fenced-range-cost-a-whole-run.md) | Fixed | [One machine](one-machine.md) | `a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place` |
 | [A write that was advancing was given up](bugs/an-advancing-write-was-given-up.md) | Fixed | [One machine](one-machine.md) | `a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload` |

@@ -37,7 +37,7 @@ Questions get the suspects in the same calls as the sums, and a direct sum notes
 
 - **We underrated the look back for hot wallets,** and expected three to five times their legs. At 11 billion events it became the whole tail: merges ended after 210 s, and the sums had not at 400.
   A job looked for 6 to 138 s, and each job of the tip for 24 to 54 s, while the hot wallets' few holders were swamped. The last jobs had a 400th of history each, and still read back through most of it.
-  A job now has the holders measure the opening balances first. Over 16 MiB, it stores that wallet's dips as they are. This moves the cost to questions about those funds, which read the wallet for their own tokens. It has not run at that size.
+  A job now has the holders measure the opening balances first. Over 16 MiB, it stores that wallet's dips as they are. This moves the cost to questions about those funds, which read the wallet for their own tokens. [A second run](where-the-time-goes.md#the-fourth-run) has both sides of that.
 
 ## Cost
 

@@ -271,3 +271,101 @@ The script's new steps were first rehearsed on the fewest machines that have thr
 In that run the search for wallets below zero became the whole tail. A fix moves part of that cost to questions, and no local chain has wallets that are busy enough to show either side. So the backfill and the questions alone are repeated:
 
 4. *Does the main job end with that fix, and what do the busiest funds' questions pay for it?*
+
+Both runs had seed 280110, a release build, and 374 counted cores, since 73 machines now suffice for the bucket. The clusters were held for 24 and 15 minutes, which is 175 and 110 core-hours, and the rehearsal took 6.
+
+**With the fix, the main job ended after 346 s, which is 85,100 events a second for each core. That is 1.76 times the third run's, and misses the 100,000 that was asked for.** [The limit](lone-runs.md#the-limit-anew) on these cores is 78 s.
+All funds' holdings were right, and so were the count of all events and the sum of all transfers. Each column is one run, on another draw of machines.
+
+| | Third run | Fourth, 48c0a99a | Repeated, 4180d62b |
+|---|---|---|---|
+| W covered history | 240 s | 175 s | 208 s |
+| The last large merge ended | 452 s | About 210 s | About 245 s |
+| Funds' sums ended | 545 s | 514 s | 313 s |
+| Every fund's holdings had come back | 566 s | 476 s | 341 s |
+| Nothing was owed | 572 s | Never | 346 s |
+| Under half of the nodes had work, against a target of 10% | At least 30% | About 45% of 514 s | 18% |
+| Bytes an event: sent by nodes; taken by the bucket | 314; 125 | 274; 88, until 389 s | 232; 86 |
+| The withheld event was listed, against 5 s | 2.9 s | 5.1 s | 9.8 s |
+| The most memory on a node | 8.9 GB | 7.6 GB | 7.2 GB |
+
+Nothing changed on the way to W between the last two columns that should cost time. Fetching and sealing a range took 2.3 s in one and 3.7 s in the other, and the sources were slower too, so we put those 33 s down to the machines.
+On the first draw the repeated run would then have made about 94,000. We did not trace why the withheld event was listed later. A range's fetch takes up to 11 s in its slowest 1%, and the event is listed only after it.
+
+### Where the 346 s went
+
+| Seconds | What the cluster did | Nodes at work |
+|---|---|---|
+| 0 to 208 | Ranges, first runs and most merges. Half of the nodes had stored their last range at 202 s, and 90% at 207 s | All |
+| 208 to 245 | The last first runs and merges. The locator's ended at 231 s on half of the nodes, and at 236 s on 90% | 95, falling to 14 |
+| 249 to 304 | Funds' sums, in two waves. Half of the nodes had ended at 298 s, and 90% at 302 s | 80 to 95 |
+| 304 to 313 | The last jobs of sums | 6, falling to 1 |
+| 313 to 346 | The closing answers, presumably the whole holdings of the few busiest funds. They took 21 s in the third run | None had a lease |
+
+| Machines | Computing | Tunnels | Taken by the host | Idle |
+|---|---|---|---|---|
+| Nodes, until 90% had stored their ranges | 41% | 30% | 11% | 17% |
+| The bucket, until then | 29% | 28% | 10% | 31% |
+| Nodes, from then until 313 s | 27% | 20% | 5% | 46% |
+
+| A range's stage | Median | Slowest 1% | Worst |
+|---|---|---|---|
+| Asking for a lease | 23 ms | 0.33 s | 2.1 s |
+| Fetching and sealing | 3.7 s | 10.9 s | 28 s |
+| Writing copies | 2.4 s | 14.2 s | 26 s |
+| Committing | 25 ms | 0.24 s | 21 s |
+
+**The ledger's stalls are gone.** Calls to it took 1% of the ranges' time, in place of 8%, and the worst commit is about as long as the pause of 20 s. In neither backfill did `status` name a node that stayed behind, and the killed leader was back within seconds.
+
+No change was timed by itself between machines. By the phases, the ledger's fixes and the order of merges together cut the time from W to the last merge from 212 s to 37. Lone runs account for the fewer bytes.
+
+**The waves of sums did not begin before W,** where [the model](backfill-phases.md) had 28% of them done by then. The first job that was logged began at 248 s, for the first 39 million blocks. So that prefix was not in few enough runs until the merges had all but ended. We did not find which shard it waited for.
+
+### What went wrong in the first of the two
+
+- [The search for wallets below zero](bugs/suspects-look-back-through-hot-wallets.md) took up to 138 s for a job of history, and 24 to 73 s for each job of the tip. So the cluster never fell idle.
+- [One machine lost 60% of its CPU to its host, and kept the last jobs of sums](bugs/slow-node-keeps-its-sums.md) from about 330 s until 514 s, while the others sent it copies to even out the disks.
+
+### Questions
+
+`harness mixed` asked 2,000 questions a second beside scans, and every answer was judged. Wallets were asked about at any of 512 blocks. First pages of funds and of the busiest wallets can be judged only at the two blocks at which they were learnt. So a second load asked for funds' whole holdings without items, at any of the 512.
+
+| Median and p99, in ms | 48c0a99a | 4180d62b |
+|---|---|---|
+| A fund's first page | 30; 356 | 22; 220 |
+| Another wallet | 30; 385 | 21; 238 |
+| 100 movements | 56; 679 | 34; 231 |
+| A transaction | 30; 417 | 20; 193 |
+| Unanswered | None of 59,417 | None of 59,664 |
+| In the second load: a fund's whole holdings | 32; 298 | 20; 127 |
+| There, those of funds with 10 to 100 million changes: the median | 2.3 s, of 66 | 5.0 s, of 5 |
+| There, those of the funds with more | 3.8 s, of 3 | Over 10 s, of 1 |
+
+Half of the slowest 1%'s time in the repeated run was on the way to and from the client, and its worst second was the first, in which connections are opened. The last two rows are what the fix costs. The first pages of six large funds at five other blocks took 44 to 271 ms with a new connection each, and were not judged.
+
+The rest ran only on 48c0a99a.
+
+| | Third run | Fourth | Target |
+|---|---|---|---|
+| 300 imports beside the next row: the median and the worst, until answerable | Lost | 1.4 s; 16 s | 1 s each |
+| A fund of a million wallets, beside a new ABI | About 290 s, not judged | 99.5 s, and right | 60 s |
+| A zone is cut off and loses its power: unanswered, until the restart | None | None of about 70,000 | None |
+| The worst second's p99 meanwhile | 3.2 s | 1.7 s | 0.5 s |
+| The worst lag meanwhile | 0.49 s | 0.11 s | 0.5 s |
+| The other zones restart under that load: every kind is answered again | Over 28 s | **9.5 s** | 20 s |
+| The last refusal after that start | Not known | 21.6 s | |
+| The zone comes back: each of its nodes is ready | Not run | 5 to 9 s | |
+| Every disk is lost: `restore`; the old W from the nodes' start | 52 s; 31 s | 46 s; under 13 s | 60 s in all |
+| Unanswered in the next 90 s, at 100 a second | 18%, three minutes later | **48%** | |
+
+Only the members' folders were on the disks that lose unsynced writes, since those are too small for a store. So for the stores the loss of power was a kill.
+The client still ran out of sockets in the restart, for about 4,500 of its 17,014 failed questions, although it now keeps at most 12,000 open. A question that ends leaves its connection in the pool, or still being opened.
+`restore` had an overlap that was [later taken back](restore-at-size.md#the-command), so it is about 6 s slower again.
+
+### What still stands in the way
+
+1. **Sums come after the merges,** and cost 68 s. With the waves beside the backfill, as they were meant to be, most of that would go.
+2. **The closing answers** take 28 s, in which nearly every node is idle. One node reads each busy fund's millions of rows.
+3. **Bytes.** Until W the nodes were 17% idle, and tunnels took 30% of their cores. They sent 232 bytes an event, where 193 would do.
+4. **A slow node keeps its job,** so one bad machine can add three minutes.
+5. **After a restore the refill still starves questions.** Its giving way was not enough, though the run lacked its last tuning.

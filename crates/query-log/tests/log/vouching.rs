@@ -62,6 +62,19 @@ async fn an_entry_stays_overdue_while_all_of_its_holders_are_down() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn known_issue_an_overdue_entry_is_vouched_for_while_all_who_know_of_it_are_silent() -> Result<()> {
+    let mut cluster = with_an_old_entry(3).await?;
+    for nth in 0..3 {
+        cluster.stop(nth).await;
+    }
+    cluster.add(' ').await?;
+    cluster.stop(3).await;
+    cluster.start_with_clock(3, || Timestamp::now() + SignedDuration::from_mins(2)).await?;
+    assert_eq!(cluster.reader().has_archived_newest().await?, Some(true));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_has_lost_its_end_or_everything_is_not_whole() -> Result<()> {
     let cluster = Cluster::of(3).await?;
     let (archive, earlier) = (cluster.archive.archive(), cluster.archive.image());
