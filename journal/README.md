@@ -227,6 +227,7 @@ found it, its cause, the fix and the wrong guesses.
 - [independent-check-of-0.7.0-load](independent-check-of-0.7.0-load.md): what clients saw of large wallets, imports, registers and exports while nodes failed
 - [independent-check-of-0.7.0-audit](independent-check-of-0.7.0-audit.md): the register of breaks for a fourth time, and the rules for periods, scales, totals and negative balances
 - [independent-check-of-0.7.0-last-fixes](independent-check-of-0.7.0-last-fixes.md): all the scripts on the release, and the register for a fifth time
+- [against-0.7.0](against-0.7.0.md): questions, the mix and backfill in turn with the last release, and what became dearer
 - [against-0.6.0](against-0.6.0.md): the release's backfill and questions beside 0.6.0's and the baseline's
 - [review-of-tests-0.7.0](review-of-tests-0.7.0.md): whether the last tests and patches are as strict as before, and could fail by chance
 - [dense-benchmarks](dense-benchmarks.md): benchmarks whose wallets are as busy as the target's
