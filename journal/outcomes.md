@@ -7,6 +7,11 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 Where a row here is about a bug that also has one further down, this one is the later. [The independent tests](independent-check-of-0.8.0.md) found many of these.
 
+### Sick nodes, overload and endpoints
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+
 ### Backfill, large clusters, and the third test of backups
 
 | Bug | Outcome | Journal | Test |
