@@ -11,6 +11,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [One hung disk filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes` |
 
 ### Backfill, large clusters, and the third test of backups
 
@@ -212,7 +213,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
 | [One hung disk and one restart stop the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Open. No fix has been tried | | `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum` |
 | [A voter with the best log that cannot found blocks a start](bugs/best-voter-blocks-every-start.md) | Open. No fix has been tried | | `known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found` |
-| [One hung disk fills the other stores](bugs/hung-disk-fills-the-other-stores.md) | Open. No fix has been tried | | `known_issue_one_nodes_old_view_keeps_every_store_from_deleting` |
 | [A leader that loses its large packets stays](bugs/leader-that-loses-large-packets-stays.md) | Open. No fix has been tried | | None |
 | [A leader that cannot write the record stays](bugs/leader-that-cannot-record-stays.md) | Open. No fix has been tried | | `known_issue_a_leader_that_is_cut_from_a_distant_archive_stays` |
 | [One block with slow receipts stops W](bugs/slow-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_prompt_polls_take_back_the_time_that_slow_receipts_need` |

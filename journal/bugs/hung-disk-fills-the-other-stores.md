@@ -6,6 +6,11 @@
 
 **Cause.** By reading, collection and repair each keep a view of the ledger across their calls to the disk. The node's heartbeats report that view, and only its silence lets the reader floor rise past it.
 
-**Fix.** None has been tried.
+**Fix.** No view counts for ever. The leader remembers which revision the ledger had at each time. A view on a node whose disk takes no writes counts for 30 s after a newer one was made, as a dead node's does.
+On any other node it counts for 15 minutes, or for as long as the node has a job's lease. Newer views on the same node still count, so its short questions are safe.
 
-**Test.** `known_issue_one_nodes_old_view_keeps_every_store_from_deleting`. It shows the leader's part, with no real disk.
+Having the collector and repair drop their views would have mended two holders. A query, a merge and ingest hold views across calls to the disk too, so the bound is at the one place where they all meet.
+
+**Cost.** On a node whose disk is full or has failed, a query of over 30 s can fail if its files are replaced meanwhile.
+
+**Tests.** `an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes` and `an_old_view_on_a_sound_node_outlasts_the_longest_query_and_does_not_count_for_ever`. They show the leader's part, with no real disk.

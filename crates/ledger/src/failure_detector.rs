@@ -1,9 +1,11 @@
 //! The leader's judgement of who cannot do their work. Its clock decides when to reassign, never whether a write is valid.
 
+mod readers;
 mod stragglers;
 
 use crate::health::{Hearing, NODE_TIMEOUT};
-use crate::{Command, Epoch, Heartbeat, Incarnation, Node, NodeName, State, Task};
+use crate::{Command, Epoch, Heartbeat, Node, NodeName, State, Task};
+use readers::Readers;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use stragglers::{Stragglers, Watched};
@@ -17,18 +19,12 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time without a commit after which the tip leaves an owner whose writes fail, if another worker's do not.
 const HINDERED_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Silence after which a node's queries no longer hold files back. Those that outlive their files fail.
-const READER_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The least time between two raises of the reader floor, each of which costs a ledger entry.
-const FLOOR_INTERVAL: Duration = Duration::from_secs(2);
-
 /// Make a new one whenever the leader changes: it gives everyone a full timeout from then. `now` is monotonic.
 #[derive(Debug)]
 pub struct FailureDetector {
     hearing: Hearing,
     last_decision: Duration,
-    last_floor: Duration,
+    readers: Readers,
     leases: BTreeMap<Epoch, Watched>,
     stragglers: Stragglers,
 }
@@ -36,7 +32,7 @@ pub struct FailureDetector {
 impl FailureDetector {
     pub fn new(now: Duration) -> Self {
         let (leases, stragglers) = Default::default();
-        Self { hearing: Hearing::new(now), last_decision: now, last_floor: now, leases, stragglers }
+        Self { hearing: Hearing::new(now), last_decision: now, readers: Readers::new(now), leases, stragglers }
     }
 
     /// Gives `node`, the leader before this one, less time for its first heartbeat.
@@ -69,7 +65,7 @@ impl FailureDetector {
             Command::SetHealth { node: info.name.clone(), incarnation: *incarnation, health: health.clone() }
         }));
         commands.extend(self.judge_leases(state, &nodes, now));
-        commands.extend(self.raise_reader_floor(state, now));
+        commands.extend(self.readers.raise_floor(&self.hearing, state, now));
         commands
     }
 
@@ -111,24 +107,5 @@ impl FailureDetector {
         let is_hindered = |node: &Node| self.hearing.complaints(node, nodes).next().is_some();
         nodes.iter().any(|node| node.info.name == *holder && is_hindered(node))
             && nodes.iter().any(|node| node.works() && !is_hindered(node))
-    }
-
-    fn raise_reader_floor(&mut self, state: &State, now: Duration) -> Option<Command> {
-        if now - self.last_floor < FLOOR_INTERVAL || state.files.reader_floor >= state.files.last_unlisted {
-            return None;
-        }
-        // The ledger may have to go on from the record, so that holds files as a reader does.
-        let mut floor = state.recorded_revision();
-        for node in state.nodes.iter() {
-            match self.hearing.last.get(&node.info.name) {
-                // A process has an old view until it registers, and one follows another while a node is held down.
-                Some((_, heartbeat)) if node.health.is_held_down() && heartbeat.incarnation == Incarnation(0) => {}
-                Some((heard, heartbeat)) if now - *heard < READER_TIMEOUT => floor = floor.min(heartbeat.oldest_view),
-                None if now - self.hearing.started < READER_TIMEOUT => return None,
-                _ => {}
-            }
-        }
-        self.last_floor = now;
-        (floor > state.files.reader_floor).then_some(Command::RaiseReaderFloor(floor))
     }
 }

@@ -262,12 +262,32 @@ fn with_an_old_view() -> Leader {
     Leader { edit, ..Leader::new(ledger) }
 }
 
+fn has_let_go(leader: &Leader) -> bool {
+    leader.ledger.state.files.reader_floor >= leader.ledger.state.files.last_unlisted
+}
+
 /// A collector keeps its view while its disk hangs, and its node's heartbeats go on.
 #[test]
-fn known_issue_one_nodes_old_view_keeps_every_store_from_deleting() {
+fn an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes() {
+    let edit = |heartbeat: &mut Heartbeat| {
+        if heartbeat.node.as_str() == "c" {
+            (heartbeat.oldest_view, heartbeat.writable) = (Revision(3), false);
+        }
+    };
+    let mut leader = Leader { edit, ..with_an_old_view() };
+    leader.pass(25.0, &NODES);
+    assert!(!has_let_go(&leader));
+    leader.pass(10.0, &NODES);
+    assert!(has_let_go(&leader));
+}
+
+#[test]
+fn an_old_view_on_a_sound_node_outlasts_the_longest_query_and_does_not_count_for_ever() {
     let mut leader = with_an_old_view();
-    leader.pass(3600.0, &NODES);
-    assert!(leader.ledger.state.files.reader_floor < leader.ledger.state.files.last_unlisted);
+    leader.pass(800.0, &NODES);
+    assert!(!has_let_go(&leader));
+    leader.pass(120.0, &NODES);
+    assert!(has_let_go(&leader));
 }
 
 #[test]
