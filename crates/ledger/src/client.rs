@@ -1,6 +1,6 @@
 //! How the rest of a node reaches the ledger.
 
-use crate::{Command, CopyName, File, Lease, Outcome, Refusal, Revision, State, Task, Vitals, Work};
+use crate::{Command, CopyName, Epoch, File, Lease, Outcome, Refusal, Revision, State, Task, Vitals, Work};
 use async_trait::async_trait;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -57,8 +57,17 @@ impl Grant {
         if ledger.vitals().is_stopping() && matches!(task, None | Some(Task::Tip | Task::Range(_))) {
             return std::future::pending().await;
         }
-        let outcome = ledger.submit(Command::Acquire { node: ledger.vitals().node().clone(), task }).await?;
-        let Outcome::Granted(lease) = outcome else { unreachable!("{outcome:?} is no answer to Acquire") };
+        Self::ask(ledger, Command::Acquire { node: ledger.vitals().node().clone(), task }).await
+    }
+
+    /// See [`Command::Race`].
+    pub async fn race(ledger: &Arc<dyn Ledger>, task: Task, beside: Epoch) -> Result<Self, LedgerError> {
+        Self::ask(ledger, Command::Race { node: ledger.vitals().node().clone(), task, beside }).await
+    }
+
+    async fn ask(ledger: &Arc<dyn Ledger>, request: Command) -> Result<Self, LedgerError> {
+        let outcome = ledger.submit(request).await?;
+        let Outcome::Granted(lease) = outcome else { unreachable!("{outcome:?} is no lease") };
         ledger.vitals().set_held(lease.epoch, true);
         Ok(Self { ledger: ledger.clone(), lease, next_seq: AtomicU64::new(0) })
     }

@@ -141,6 +141,13 @@ pub enum Command {
         incarnation: Incarnation,
         version: String,
     },
+    /// Asks for a lease on a job `beside` a holder that takes too long, whose lease must be the newest in its way. Older ones end.
+    /// So does the other of the two as soon as one commits.
+    Race {
+        node: NodeName,
+        task: Task,
+        beside: Epoch,
+    },
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

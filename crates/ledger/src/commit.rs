@@ -35,7 +35,8 @@ impl State {
     pub(crate) fn commit(&mut self, epoch: Epoch, files: Vec<File>, work: Work) -> Result<(), Refusal> {
         let mut lease = self.leases.take(epoch).ok_or(Refusal::Fenced(epoch))?;
         self.list_files(&mut lease, files, work.files())?;
-        let replaced = match (lease.task.clone(), work) {
+        let task = lease.task.clone();
+        let replaced = match (task.clone(), work) {
             (Task::Range(span), Work::Range { through, segments, checkpoints, gaps }) => {
                 let done = Span::new(span.start, through);
                 require!(span.covers(done) && !done.is_empty() && ends_on_checkpoint(through), "{done} is not leased");
@@ -81,6 +82,7 @@ impl State {
             (task, _) => return Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         };
         self.files.unlist(replaced, self.revision);
+        self.leases.end_rivals(&task, None);
         Ok(())
     }
 

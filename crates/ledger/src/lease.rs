@@ -30,6 +30,8 @@ pub enum Task {
     Emitters(Family),
     /// Add one entry to the workpapers.
     Workpapers,
+    /// Its holder has held up a job, and comes last for others meanwhile. Nothing is committed under it.
+    Rest,
 }
 
 impl Task {
@@ -38,7 +40,13 @@ impl Task {
         matches!(self, Task::Accounts(_, RunTask::Build))
     }
 
-    fn excludes(&self, other: &Task) -> bool {
+    /// Whether a second node may [race](crate::Command::Race) its holder. It ends with one commit, and anyone can do it.
+    pub fn may_be_raced(&self) -> bool {
+        let is_shard = matches!(self, Task::Locate(RunTask::Shard(..)) | Task::Accounts(_, RunTask::Shard(..)));
+        is_shard || matches!(self, Task::Rewrite(_) | Task::Decode(..) | Task::Sums(_))
+    }
+
+    pub(crate) fn excludes(&self, other: &Task) -> bool {
         match (self, other) {
             (Task::Tip, Task::Tip) | (Task::Workpapers, Task::Workpapers) => true,
             (Task::Rewrite(a) | Task::Decode(_, a), Task::Rewrite(b) | Task::Decode(_, b)) => a.overlaps(*b),
@@ -91,7 +99,12 @@ impl Leases {
 
     /// Whether no live lease stands in the way of `task`.
     pub fn is_free(&self, task: &Task) -> bool {
-        !self.iter().any(|lease| lease.task.excludes(task))
+        self.rivals(task).next().is_none()
+    }
+
+    /// Those that do, from the oldest.
+    pub fn rivals<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = &'a Lease> {
+        self.iter().filter(move |lease| lease.task.excludes(task))
     }
 
     /// Whether a commit could still list a copy of this name. Once false, it is false in every later state.
@@ -99,14 +112,24 @@ impl Leases {
         name.epoch > self.last_epoch || self.get(name.epoch).is_some_and(|lease| name.seq >= lease.next_seq)
     }
 
-    pub(crate) fn grant(&mut self, holder: NodeName, task: Task) -> Result<Lease, Refusal> {
-        if !self.is_free(&task) {
+    /// It is granted only if its newest rival is that `beside`. The older ones end.
+    pub(crate) fn grant(&mut self, holder: NodeName, task: Task, beside: Option<Epoch>) -> Result<Lease, Refusal> {
+        if self.rivals(&task).last().map(|rival| rival.epoch) != beside {
             return Err(Refusal::Taken);
         }
+        self.end_rivals(&task, beside);
         self.last_epoch = self.last_epoch.next();
         let lease = Lease { epoch: self.last_epoch, holder, task, next_seq: 0 };
         self.keep(lease.clone());
         Ok(lease)
+    }
+
+    /// Of the leases in a race, only the first to commit may. So none commits after a rival has changed what it read.
+    pub(crate) fn end_rivals(&mut self, task: &Task, but: Option<Epoch>) {
+        if task.may_be_raced() {
+            let ended = Vec::from_iter(self.rivals(task).map(|rival| rival.epoch).filter(|&it| Some(it) != but));
+            ended.into_iter().for_each(|epoch| _ = self.take(epoch));
+        }
     }
 
     pub(crate) fn keep(&mut self, lease: Lease) {

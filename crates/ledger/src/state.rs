@@ -272,7 +272,11 @@ impl State {
             }
             Command::Settle { checkpoints, cuts } => self.settle(&checkpoints, &cuts)?,
             Command::Split(borders) => borders.into_iter().for_each(|border| self.log.split_pending(border)),
-            Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
+            Command::Acquire { node, task } => return self.acquire(node, task, None).map(Outcome::Granted),
+            Command::Race { node, task, beside } => {
+                require!(task.may_be_raced(), "{task:?} has one holder at a time");
+                return self.acquire(node, Some(task), Some(beside)).map(Outcome::Granted);
+            }
             Command::AddContracts(addresses) => self.add_contracts(addresses),
             Command::Revoke(epoch) => self.revoke(epoch),
             Command::Commit { epoch, files, work } => {
@@ -441,7 +445,7 @@ impl State {
         Ok(())
     }
 
-    fn acquire(&mut self, node: NodeName, task: Option<Task>) -> Result<Lease, Refusal> {
+    fn acquire(&mut self, node: NodeName, task: Option<Task>, beside: Option<Epoch>) -> Result<Lease, Refusal> {
         self.nodes.get(&node).ok_or_else(|| Refusal::StaleIncarnation(node.clone()))?;
         let task = task.or_else(|| self.log.fresh_ranges().next().map(Task::Range)).ok_or(Refusal::Taken)?;
         let is_needed = match &task {
@@ -453,9 +457,9 @@ impl State {
             Task::Sums(job) => self.sums.jobs.contains_key(job),
             Task::Index(_) => !self.rules.indexes_by_account(),
             Task::Emitters(family) => self.is_indexed(*family),
-            Task::Copy | Task::Archive | Task::Workpapers => true,
+            Task::Copy | Task::Archive | Task::Workpapers | Task::Rest => true,
         };
-        if is_needed { self.leases.grant(node, task) } else { Err(Refusal::Taken) }
+        if is_needed { self.leases.grant(node, task, beside) } else { Err(Refusal::Taken) }
     }
 
     fn revoke(&mut self, epoch: Epoch) {

@@ -39,7 +39,7 @@ const TIP_BYTES_PER_EVENT: u64 = 150;
 const QUIET: Duration = Duration::from_secs(1);
 
 /// The leases that a cluster may hold although it owes nothing.
-const STANDING_TASKS: [&str; 3] = ["tip", "archive", "copy"];
+const STANDING_TASKS: [&str; 4] = ["tip", "archive", "copy", "rest"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {

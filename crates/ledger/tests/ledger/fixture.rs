@@ -191,7 +191,15 @@ impl Fixture {
     }
 
     pub fn try_acquire(&mut self, node: &str, task: Option<Task>) -> Result<Holder, Refusal> {
-        let Outcome::Granted(lease) = self.run(Command::Acquire { node: node.into(), task })? else { unreachable!() };
+        self.ask(Command::Acquire { node: node.into(), task })
+    }
+
+    pub fn race(&mut self, node: &str, task: Task, beside: &Holder) -> Result<Holder, Refusal> {
+        self.ask(Command::Race { node: node.into(), task, beside: beside.epoch })
+    }
+
+    fn ask(&mut self, request: Command) -> Result<Holder, Refusal> {
+        let Outcome::Granted(lease) = self.run(request)? else { unreachable!() };
         Ok(Holder { epoch: lease.epoch, task: lease.task, next_seq: Cell::new(0) })
     }
 

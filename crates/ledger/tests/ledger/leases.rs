@@ -1,7 +1,7 @@
 //! Fencing and retries.
 
-use crate::fixture::{Fixture, assert_invalid, node, span};
-use ledger::{Command, Outcome, Refusal, Request, Task};
+use crate::fixture::{Fixture, Holder, assert_invalid, node, span};
+use ledger::{Command, Health, Node, Outcome, Refusal, Request, SourceState, Task, Work};
 
 #[test]
 fn a_worker_that_lost_its_lease_is_fenced_before_and_after_its_successor_commits() {
@@ -94,4 +94,50 @@ fn a_name_that_cannot_be_published_never_can_again() {
     assert!(ledger.state.leases.can_publish(later));
     ledger.run(Command::Revoke(holder.epoch)).unwrap();
     assert!(!ledger.state.leases.can_publish(later));
+}
+
+#[test]
+fn of_two_leases_in_a_race_only_the_first_to_commit_may() {
+    for first in 0..2 {
+        let mut ledger = Fixture::with_ranges(&[64, 128, 192]);
+        ledger.next_range();
+        (0..2).for_each(|_| ledger.store_next());
+        let slow = ledger.acquire(Task::Rewrite(span(64, 128)));
+        let holders = [ledger.race("b", Task::Rewrite(span(64, 192)), &slow).unwrap(), slow];
+        let mut commit = |holder: &Holder| {
+            let Task::Rewrite(blocks) = holder.task else { unreachable!() };
+            ledger.commit(holder, Work::Rewrite(vec![holder.segment(&ledger.branch, blocks)]))
+        };
+        commit(&holders[first]).unwrap();
+        assert_eq!(commit(&holders[1 - first]), Err(Refusal::Fenced(holders[1 - first].epoch)));
+    }
+}
+
+#[test]
+fn a_race_has_two_leases_at_most_and_is_never_for_the_tip_or_a_range() {
+    let mut ledger = Fixture::with_ranges(&[64, 128]);
+    ledger.store_next();
+    let task = Task::Rewrite(span(0, 64));
+    let first = ledger.acquire(task.clone());
+    let second = ledger.race("b", task.clone(), &first).unwrap();
+    assert_eq!(ledger.race("c", task.clone(), &first).unwrap_err(), Refusal::Taken);
+    assert_eq!(ledger.try_acquire("c", Some(task.clone())).unwrap_err(), Refusal::Taken);
+    let third = ledger.race("c", task.clone(), &second).unwrap();
+    assert_eq!(Vec::from_iter(ledger.state.leases.rivals(&task).map(|it| it.epoch)), [second.epoch, third.epoch]);
+
+    for task in [Task::Tip, Task::Range(span(64, 128)), Task::Workpapers] {
+        let holder = ledger.acquire(task.clone());
+        assert_invalid(ledger.race("b", task, &holder).map(|_| Outcome::Done), "one holder at a time");
+    }
+}
+
+#[test]
+fn no_range_is_expected_while_every_worker_finds_the_source_down() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    for Node { info, incarnation, health, .. } in Vec::from_iter(ledger.state.nodes.iter().cloned()) {
+        assert!(ledger.state.is_backfilling());
+        let health = Health { source: SourceState::Failing { example: String::new() }, ..health };
+        ledger.run(Command::SetHealth { node: info.name, incarnation, health }).unwrap();
+    }
+    assert!(!ledger.state.is_backfilling());
 }

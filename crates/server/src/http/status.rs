@@ -224,6 +224,7 @@ fn describe_lease(lease: &ledger::Lease) -> LeaseStatus {
         Task::Copy => ("copy", None),
         Task::Archive => ("archive", None),
         Task::Workpapers => ("workpapers", None),
+        Task::Rest => ("rest", None),
     };
     let (from, to) = span.map(|span| (span.start, span.end)).unzip();
     LeaseStatus { epoch: lease.epoch.0, holder: lease.holder.to_string(), task: task.into(), from, to }
