@@ -1,6 +1,6 @@
 //! Which nodes background work can fall to. Ingest and the indexes all choose among these.
 
-use crate::{FileId, Node, NodeName, State, Task};
+use crate::{FileId, Node, NodeName, SourceState, State, Task};
 
 impl Node {
     /// Whether it is up and has the worker role.
@@ -10,9 +10,16 @@ impl Node {
 }
 
 impl State {
-    /// Whether any range of history is being stored, or has yet to be begun.
+    /// Whether more ranges of history are coming: some are being stored or have yet to be begun, and the source is not down.
     pub fn is_backfilling(&self) -> bool {
-        self.log.fresh_ranges().next().is_some() || self.leases.iter().any(|it| matches!(it.task, Task::Range(_)))
+        let is_leased = || self.leases.iter().any(|it| matches!(it.task, Task::Range(_)));
+        (self.log.fresh_ranges().next().is_some() || is_leased()) && !self.is_source_down()
+    }
+
+    /// Whether every worker finds that all endpoints fail.
+    pub fn is_source_down(&self) -> bool {
+        let mut workers = self.nodes.iter().filter(|node| node.works()).peekable();
+        workers.peek().is_some() && workers.all(|node| matches!(node.health.source, SourceState::Failing { .. }))
     }
 
     /// Those that are up, in the same order on every node.

@@ -38,7 +38,8 @@ pub struct MergePolicy {
 
 /// Whether backfill has work for this node, begun or not.
 pub fn may_seal(view: &State, node: &NodeName) -> bool {
-    has_fresh_ranges(view) || view.leases.iter().any(|it| it.holder == *node && matches!(it.task, Task::Range(_)))
+    let has_range = || view.leases.iter().any(|it| it.holder == *node && matches!(it.task, Task::Range(_)));
+    (has_fresh_ranges(view) || has_range()) && !view.is_source_down()
 }
 
 /// Whether a worker's share of the ranges that nobody has yet is down to so many `segments`. Its runs so halve in turn.

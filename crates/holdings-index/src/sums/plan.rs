@@ -119,13 +119,26 @@ impl<'a> Plan<'a> {
             let mut read = runs.by_id.values().filter(|run| !run.cover_in(indexed).is_empty());
             read.nth(FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize)).is_none() || accounts::backlog(view) == 0
         };
+        let is_awaited = view.is_backfilling() && self.awaited_end(span).is_some_and(|end| end <= indexed.end);
         if !is_growing && is_short(span) {
             Some(span)
-        } else if !is_growing && is_short(Span::new(indexed.end, span.end)) && has_few_runs() {
+        } else if (is_awaited || (!is_growing && is_short(Span::new(indexed.end, span.end)))) && has_few_runs() {
             Some(indexed).filter(|it| !it.is_empty())
         } else {
             self.wave(span, rows)
         }
+    }
+
+    /// Once the blocks through here are indexed, `span` does not wait for later ones, which may be long in coming. A new
+    /// decoder needs those that the active one has sums of. After the first backfill, a member with no sums needs history.
+    fn awaited_end(&self, span: Span) -> Option<Height> {
+        let (view, active) = (self.view, Family::Undecoded(self.view.decoders.active));
+        let of_active = view.sums.files.values().filter(|file| file.region.family == active);
+        let summed_end = || of_active.flat_map(|it| view.sums.pieces(&it.region)).map(|(_, span)| span.end).max();
+        let is_next = self.family != active && self.family == Family::Undecoded(view.decoders.next());
+        let history_end = view.log.history_end;
+        let end = is_next.then(summed_end).flatten().or((span.start == 0).then_some(history_end));
+        end.filter(|&end| span.start < end && end <= span.end)
     }
 
     /// The longest stretch of `span` that large runs cover, if it has enough. A job may read earlier blocks too, so it has no hole

@@ -125,16 +125,14 @@ fn has_sums(trial: &Trial, view: &View) -> bool {
 
 /// A new ABI waits for such sums, and the close of a period waits for the ABI.
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_no_sums_are_planned_while_a_range_waits_for_the_source() {
+async fn sums_are_planned_while_a_later_range_waits_for_the_source() {
     let trial = Trial::new(20, undivided(), 20).await;
     let next = Span::new(trial.end(), 2 * trial.end());
     let checkpoints = vec![trial.sim.checkpoint(next.last())];
     trial.ledger.apply(Command::Settle { checkpoints, cuts: vec![next.end] }).unwrap();
     import(&trial, 0);
-    trial.until("idle", |view| !view.sums.members.is_empty() && trial.nodes[0].sums.is_idle()).await;
-    assert!(!has_sums(&trial, &trial.view()));
-    trial.store_range(next).await;
     trial.until("summed", |view| has_sums(&trial, view)).await;
+    assert!(trial.view().is_backfilling());
 }
 
 #[tokio::test(flavor = "multi_thread")]
