@@ -10,7 +10,7 @@
 |---|---|
 | Hold each answer until the archive has its mark | No answer while the archive is gone, against a promise |
 | Tell a restart from an image by the boot's ID, the mount and the inodes | It spares a killed process the alarm. But it guesses, and a snapshot that is put back in place passes |
-| Leave a note at a clean stop | An image of a stopped node has the note too |
+| Leave a note at a clean stop | An image of a stopped node has the note too. [A later fix](orderly-stop-leaves-entries-behind.md) gave it a twin in the archive |
 | **Name the time whenever those who could know have restarted** | It names too much, which is the lesser fault |
 
 **Fix.** A round notes when each process started (`starts.rs`). It names the time since the last round if most voters have restarted. `Account::doubt` names the end of a stream that has no last mark,

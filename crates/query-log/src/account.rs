@@ -88,7 +88,7 @@ impl Accounts {
         self.newest.iter().find(|last| last.writer == stream.writer).map_or(0, |last| last.number) + 1
     }
 
-    fn has_had(&self, stream: &StreamId) -> bool {
+    pub fn has_had(&self, stream: &StreamId) -> bool {
         stream.number < self.next_number(stream) && !self.skipped.iter().any(|streams| streams.contains(stream))
     }
 

@@ -11,6 +11,7 @@ mod archived;
 mod batch;
 mod calls;
 mod clock;
+mod closing;
 mod collect;
 mod entry;
 pub mod json;
@@ -40,7 +41,7 @@ pub use ledger::query_log::Loss;
 pub use legacy::restore;
 pub use read::Reading;
 pub use request::{Outcome, Request};
-pub use round::take_over;
+pub use round::{Inheritance, take_over};
 pub use scan::Filter;
 pub use timeouts::Timeouts;
 
@@ -148,6 +149,7 @@ impl QueryLog {
         // In a task, since it computes for long.
         let migration = tokio::task::JoinSet::from_iter([legacy::migrate(self.links.clone(), store)]);
         tokio::join!(
+            self.resume(),
             self.refill(),
             self.watch_share(),
             self.collect_when_due(),

@@ -2,6 +2,7 @@
 //!
 //! Only the process that made a file adds to it, and only until a collector lists it. So a listed length is final.
 
+use crate::closing::Handover;
 use crate::line;
 use crate::room::{self, Gauge};
 use crate::round::RoundId;
@@ -9,7 +10,7 @@ use crate::stream::{Header, Mark, StreamId};
 use bytes::Bytes;
 use jiff::Timestamp;
 use net::durable;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
@@ -25,6 +26,7 @@ const STREAM_SUFFIX: &str = ".stream";
 const MARK_SUFFIX: &str = ".mark";
 const MADE_FILE: &str = "made";
 const LAST_ROUND_FILE: &str = "last-round";
+const HANDOVER_FILE: &str = "handover";
 
 /// A file that is given nothing for so long is sealed, so that dead writers' files do not stay open.
 const IDLE_TIME: Duration = Duration::from_secs(300);
@@ -77,6 +79,8 @@ pub(crate) struct Listing {
     pub made: Timestamp,
     /// When the process opened it.
     pub started: Timestamp,
+    /// The same, or earlier if the process has taken up a [`Handover`]. The disk has not gone back since.
+    pub unbroken_since: Timestamp,
     pub last_round: Option<LastRound>,
     pub has_legacy_files: bool,
 }
@@ -96,9 +100,20 @@ struct OpenCopy {
     used: Instant,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// While the archive may have this handover too, a later process on an image of the disk could take it up.
+    Resuming(Handover),
+    Open,
+    Closed,
+}
+
 pub(crate) struct Spool {
     pub dir: PathBuf,
     started: Timestamp,
+    unbroken_since: Mutex<Timestamp>,
+    /// Whoever adds a line or a mark holds it meanwhile.
+    phase: RwLock<Phase>,
     gauge: Gauge,
     /// A disk hangs if one job has taken so long.
     timeout: Duration,
@@ -118,10 +133,65 @@ impl Spool {
     pub fn open(dir: PathBuf, gauge: Gauge, timeout: Duration) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
         let (unsaved, open, jobs, has_failed_sync, was_full) = Default::default();
-        let spool =
-            Self { dir, started: Timestamp::now(), gauge, timeout, unsaved, open, jobs, has_failed_sync, was_full };
+        let started = Timestamp::now();
+        let (unbroken_since, phase) = (started.into(), Phase::Open.into());
+        let spool = Self {
+            dir,
+            started,
+            unbroken_since,
+            phase,
+            gauge,
+            timeout,
+            unsaved,
+            open,
+            jobs,
+            has_failed_sync,
+            was_full,
+        };
         spool.made().ok();
+        if let Ok(Some(handover)) = spool.read_note(HANDOVER_FILE) {
+            *spool.phase.write() = Phase::Resuming(handover);
+        }
         Ok(Arc::new(spool))
+    }
+
+    /// Makes the folder of a spool that remembers `round`.
+    pub fn found(dir: &Path, round: LastRound) -> io::Result<()> {
+        durable::create_dir(dir)?;
+        durable::write(&dir.join(LAST_ROUND_FILE), &line::encode(&round))
+    }
+
+    pub fn is_unopened(dir: &Path) -> bool {
+        file_names(dir).is_ok_and(|names| names == [LAST_ROUND_FILE])
+    }
+
+    /// Takes lines from now on. `archived` is the handover that has just been deleted from the archive.
+    pub fn resume(&self, archived: Option<Handover>) -> io::Result<()> {
+        let mut phase = self.phase.write();
+        let Phase::Resuming(own) = *phase else { return Ok(()) };
+        if archived == Some(own) {
+            *self.unbroken_since.lock() = own.unbroken_since;
+        }
+        *phase = Phase::Open;
+        unless_absent(fs::remove_file(self.dir.join(HANDOVER_FILE))).map(drop)
+    }
+
+    /// Takes no more lines or marks. Returns the time since which the disk has not gone back.
+    pub fn close(&self) -> Timestamp {
+        *self.phase.write() = Phase::Closed;
+        *self.unbroken_since.lock()
+    }
+
+    pub fn leave(&self, handover: &Handover) -> io::Result<()> {
+        self.write_note(HANDOVER_FILE, handover)
+    }
+
+    fn while_open(&self) -> io::Result<RwLockReadGuard<'_, Phase>> {
+        match self.phase.read() {
+            phase if *phase == Phase::Open => Ok(phase),
+            phase if *phase == Phase::Closed => Err(io::Error::other("the node is stopping")),
+            _ => Err(io::Error::other("the node has not reached the archive since its start")),
+        }
     }
 
     /// A folder that does not say is new. A full disk can still be listed, and saves the time once it has room.
@@ -177,6 +247,7 @@ impl Spool {
     }
 
     pub fn append(&self, append: &Append) -> Result<(), Refusal> {
+        let _open = self.while_open()?;
         self.check_room(append.bytes.len(), append.has_long_lines)
             .inspect_err(|_| self.was_full.store(true, Relaxed))?;
         let slot = self.slot(append)?;
@@ -258,7 +329,7 @@ impl Spool {
 
     /// Keeps the mark of a stream that other nodes hold, until a round takes it over.
     pub fn keep_mark(&self, stream: StreamId, mark: &Mark) -> io::Result<()> {
-        let text = line::encode(mark);
+        let (_open, text) = (self.while_open()?, line::encode(mark));
         self.check_room(text.len(), false)?;
         durable::write(&self.mark_path(stream), &text)
     }
@@ -290,7 +361,8 @@ impl Spool {
         }
         let (made, last_round) = (self.made()?, self.last_round()?);
         let has_legacy_files = !crate::legacy::spool_files(&self.dir)?.is_empty();
-        Ok(Listing { copies, made, started: self.started, last_round, has_legacy_files })
+        let (started, unbroken_since) = (self.started, *self.unbroken_since.lock());
+        Ok(Listing { copies, made, started, unbroken_since, last_round, has_legacy_files })
     }
 
     pub fn read(&self, stream: StreamId, range: Range<u64>) -> io::Result<Bytes> {

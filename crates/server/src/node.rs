@@ -155,7 +155,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     };
     tokio::select! {
         Err(error) = async { tokio::try_join!(async { http.caught().await? }, postgres, prepared) } => Err(error),
-        never = crate::stopping::stop_on_sigterm(&node.ledger, closer) => never,
+        never = crate::stopping::stop_on_sigterm(&node.ledger, &node.query_log, closer) => never,
         never = report_version(&node.ledger) => never,
         refused = crate::archive_watch::watch(&node.archive, &node.ledger, config.info().roles.ledger) => refused,
         never = crate::disks::report(&node) => never,

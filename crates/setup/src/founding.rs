@@ -10,6 +10,7 @@ use archive::{Archive, Key, Location};
 use corvid::{B256, Chain, ChainKind};
 use ledger::User;
 use net::{Authority, durable};
+use query_log::Inheritance;
 use std::path::PathBuf;
 
 /// Holds the data folders while they are written, and a new archive's secret. It stays until `cluster.json` is written.
@@ -46,7 +47,7 @@ pub async fn found(layout: &Layout, archive: &Choice, mut backup: Backup, admin:
         backup.unpack_papers(&archive).await?;
     }
     let admin = Admin::add(&mut backup, admin, &keys.wrapping)?;
-    founding.write(backup, admin, &keys)
+    founding.write(backup, admin, &archive, &keys).await
 }
 
 impl Admin {
@@ -118,11 +119,11 @@ impl Founding {
         Ok((archive, Keys { archive: wrapping.archive_key(), wrapping }))
     }
 
-    pub fn write(mut self, backup: Backup, admin: Admin, keys: &Keys) -> Result<ClusterFile> {
+    pub async fn write(mut self, backup: Backup, admin: Admin, archive: &Archive, keys: &Keys) -> Result<ClusterFile> {
         let (genesis, checksum) = backup.text();
         self.configs.iter_mut().for_each(|config| config.genesis = Some(checksum));
         let (dir, authority) = (&self.dir, Authority::generate()?);
-        self.write_data(&genesis)?;
+        self.write_data(&genesis, Inheritance::of(archive).await?)?;
         dir.write("authority.pem", authority.to_pem())?;
         dir.write("ca.pem", authority.certificate())?;
         keys.wrapping.save(&dir.join(""))?;
@@ -145,7 +146,7 @@ impl Founding {
     }
 
     /// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
-    fn write_data(&self, genesis: &[u8]) -> Result<()> {
+    fn write_data(&self, genesis: &[u8], log: Inheritance) -> Result<()> {
         let unfinished = self.begin()?;
         for config in &self.configs {
             if self.dir.join(&config.data).try_exists()? && is_unused(&self.dir, config)? {
@@ -159,6 +160,7 @@ impl Founding {
             if config.has(Role::Ledger) {
                 durable::write(&config.genesis_file(), genesis)?;
                 consensus::mark_founder(&config.ledger_dir())?;
+                log.write(&config.query_log_dir())?;
             }
         }
         let publish = |config: &Config| std::fs::rename(unfinished.join(&config.data), self.dir.join(&config.data));
@@ -170,6 +172,8 @@ impl Founding {
 /// Whether a node's data folder has only what a founding writes.
 fn is_unused(dir: &Directory, config: &Config) -> Result<bool> {
     let written = [config.genesis_file(), config.ledger_dir()].map(|path| dir.join(path));
+    let spool = dir.join(config.query_log_dir());
+    let is_written = |path: PathBuf| written.contains(&path) || (path == spool && Inheritance::is_all_of(&spool));
     let mut entries = std::fs::read_dir(dir.join(&config.data))?;
-    Ok(entries.all(|entry| entry.is_ok_and(|it| written.contains(&it.path()))) && !consensus::holds_ledger(&written[1]))
+    Ok(entries.all(|entry| entry.is_ok_and(|it| is_written(it.path()))) && !consensus::holds_ledger(&written[1]))
 }

@@ -140,7 +140,7 @@ impl Restore {
             let record = record.for_rehearsal();
             let is_ours = record.take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
             ensure!(is_ours, "another rehearsal has just begun in {place}");
-            founding.write(with_lost_registers(copy, &record.state), admin, &keys)
+            founding.write(with_lost_registers(copy, &record.state), admin, &archive, &keys).await
         };
         let cluster = cluster.await;
         if cluster.is_err() {
@@ -197,7 +197,7 @@ impl Restore {
             }
         }
         old.archive.note_arrival().await?;
-        founding.write(with_lost_registers(backup, &record.state), admin, &old.keys)
+        founding.write(with_lost_registers(backup, &record.state), admin, &old.archive, &old.keys).await
     }
 
     /// Refuses what the operator cannot have meant, while the old cluster can still be started.

@@ -187,6 +187,29 @@ async fn entries_that_every_disk_has_lost_are_named_and_fail_a_backup() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_stops_in_good_order_archives_its_entries_and_names_no_loss_when_it_is_back() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let cluster = &world.cluster;
+    await_ready(&cluster.clients).await?;
+    let earlier = until("a round", || cli(&cluster.manifest, &["log"])).await?;
+    world.client().rows("SELECT 'last'").await?;
+    cluster.nodes.iter().try_for_each(|node| node.process.signal("TERM"))?;
+    for node in &cluster.nodes {
+        until("its exit", || async { node.process.take_exit().context("it still runs") }).await?;
+    }
+    // Only the archive can have the entry now.
+    for node in &cluster.nodes {
+        let files = fs::read_dir(node.dir.join("query-log"))?.flatten().map(|file| file.path());
+        files.filter(|path| path.extension().is_some_and(|it| it == "stream")).try_for_each(fs::remove_file)?;
+    }
+    cluster.start()?;
+    await_ready(&cluster.clients).await?;
+    let log = until("the log", || cli(&cluster.manifest, &["log"])).await?;
+    assert!(log["entries"].to_string().contains("'last'") && log["losses"] == earlier["losses"], "{log}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_log_in_a_released_backup_arrives_whole() -> Result<()> {
     for version in ["0.2.0", "0.3.0", "0.4.0"] {
         let (turn, source) = (Turn::take().await?, NoSource::new()?);

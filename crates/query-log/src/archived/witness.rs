@@ -31,7 +31,7 @@ impl QueryLog {
             }
             last = round;
         }
-        Ok((!self.has_overdue_entries(last.as_ref()).await).then_some(true))
+        Ok((!self.has_overdue_entries(last.as_ref()).await?).then_some(true))
     }
 
     /// The time of a round that the archive has had, if this node remembers one.

@@ -47,7 +47,7 @@ impl QueryLog {
             if due.is_none_or(|due| now < due.max(earliest)) {
                 continue;
             }
-            match self.collect_unless_done().await {
+            match self.collect_if(|| !self.was_collected.load(Relaxed)).await {
                 Ok(()) => due = None,
                 Err(error) => {
                     tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
@@ -58,10 +58,10 @@ impl QueryLog {
         }
     }
 
-    /// The round that it waits for may take this node's entries as well.
-    async fn collect_unless_done(&self) -> anyhow::Result<()> {
+    /// The round that it waits for may take this node's entries as well, so it asks then whether its own `is_needed`.
+    pub(crate) async fn collect_if(&self, is_needed: impl Fn() -> bool) -> anyhow::Result<()> {
         let turn = self.take_turn().await?;
-        if self.was_collected.load(Relaxed) { Ok(()) } else { self.write_rounds(turn).await.map(drop) }
+        if is_needed() { self.write_rounds(turn).await.map(drop) } else { Ok(()) }
     }
 
     /// `None` if this node has no spool, or has not joined. One that the ledger lists as down comes last.

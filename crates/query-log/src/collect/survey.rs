@@ -175,12 +175,12 @@ impl Survey {
     }
 
     fn starts(&self) -> Starts {
-        Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.started)).collect())
+        Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.unbroken_since)).collect())
     }
 
     /// Whether a holder of a stream that was `opened` then has restarted since.
     pub fn has_restarted(&self, node: &NodeName, opened: Timestamp, starts: &Starts) -> bool {
-        self.listings.get(node).is_some_and(|it| it.started >= opened || starts.differs(node, it.started))
+        self.listings.get(node).is_some_and(|it| it.started >= opened || starts.differs(node, it.unbroken_since))
     }
 
     pub fn migrating(&self) -> Vec<NodeName> {

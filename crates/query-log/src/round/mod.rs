@@ -4,9 +4,11 @@
 //! a span lists finer ones for the rest of it. So any period is found in a number of reads that grows as a logarithm.
 
 mod head;
+mod inheritance;
 mod released;
 
 pub(crate) use head::Head;
+pub use inheritance::Inheritance;
 
 use crate::Loss;
 use crate::account::Accounts;
@@ -33,8 +35,8 @@ const FORMAT: u8 = 2;
 /// So many spans of one level become one of the next.
 const FAN_OUT: usize = 8;
 
-/// How soon stores that have refused an earlier version's entries are asked again.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon the stores or the archive are asked again for what a start cannot do without.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A round has every entry from before it began, less this: an entry's time is taken first, and by another clock.
 const MARGIN: SignedDuration = SignedDuration::from_secs(30);

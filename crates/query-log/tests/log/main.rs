@@ -3,6 +3,7 @@
 mod allowances;
 mod archive_faults;
 mod clocks;
+mod closing;
 mod costs;
 mod disks;
 #[cfg(target_os = "linux")]

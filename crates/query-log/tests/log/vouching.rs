@@ -25,9 +25,14 @@ async fn with_an_old_entry(size: usize) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// On a starved machine the nodes that know of the entry may be late to answer.
+/// On a starved machine the nodes may be late to answer. That leaves a doubt, and is never good news.
 async fn until_overdue(cluster: &Cluster) {
-    eventually("an overdue entry", async || matches!(cluster.reader().has_archived_newest().await, Ok(None))).await;
+    let is_overdue = async || {
+        let has_archived = cluster.reader().has_archived_newest().await;
+        assert!(!matches!(has_archived, Ok(Some(_))), "{has_archived:?}");
+        has_archived.is_ok()
+    };
+    eventually("an overdue entry", is_overdue).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -62,7 +67,7 @@ async fn an_entry_stays_overdue_while_all_of_its_holders_are_down() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_an_overdue_entry_is_vouched_for_while_all_who_know_of_it_are_silent() -> Result<()> {
+async fn nothing_is_vouched_for_while_most_voters_are_silent() -> Result<()> {
     let mut cluster = with_an_old_entry(3).await?;
     for nth in 0..3 {
         cluster.stop(nth).await;
@@ -70,7 +75,23 @@ async fn known_issue_an_overdue_entry_is_vouched_for_while_all_who_know_of_it_ar
     cluster.add(' ').await?;
     cluster.stop(3).await;
     cluster.start_with_clock(3, || Timestamp::now() + SignedDuration::from_mins(2)).await?;
-    assert_eq!(cluster.reader().has_archived_newest().await?, Some(true));
+    let doubt = cluster.reader().has_archived_newest().await.unwrap_err().to_string();
+    assert!(doubt.starts_with("n0, n1, n2"), "{doubt}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_is_overdue_if_only_its_silent_holders_and_the_archive_know_of_it() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.cut(0, &[2, 3, 4]);
+    cluster.ask(0, "on two").await?;
+    for nth in 0..5 {
+        cluster.stop(nth).await;
+    }
+    for nth in 2..5 {
+        cluster.start_with_clock(nth, || Timestamp::now() + SignedDuration::from_mins(2)).await?;
+    }
+    until_overdue(&cluster).await;
     Ok(())
 }
 

@@ -327,6 +327,22 @@ async fn a_restored_cluster_that_loses_its_archive_before_it_starts_says_that_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_that_loses_its_archive_before_it_starts_says_that_its_query_log_is_lost() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    let restored = it.restore("restored", &[text(&backup)])?;
+    fs::remove_dir_all(it.stored())?;
+    run(Command::new(&it.world.turn.site.binary).args(["set-archive", "--dir=restored"]).current_dir(it.dir()))?;
+    let _running = it.start(&restored)?;
+    let log = until("the log", || cli(&restored, &["log"])).await?;
+    let losses = log["losses"].as_array().context("losses")?;
+    let is_all = |loss: &Value| loss["since"].is_null() && loss["error"].to_string().contains("that it once had");
+    assert!(losses.iter().any(is_all), "{log}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_lacks_a_file_of_the_registers_replaces_none_that_has_it() -> Result<()> {
     let it = Archived::new(false).await?;
     let (admin, cluster) = (Desk::of_admin(it.dir(), it.admin()), &it.world.cluster);
