@@ -64,7 +64,7 @@ def check_wallets_of_transactions(answer: Json, funds: list[Json], version: int)
         name, wallet = bridge["fund"], bridge.get("wallet", "")
         is_exempt = wallet == ZERO_ADDRESS if wallet else (name, ZERO_ADDRESS) in owned
         negative = version >= 3 and not is_exempt and min(int(bridge["opening"]), int(bridge["chain"])) < 0
-        negative |= version >= 4 and not wallet and "negative" in bridge
+        negative |= version >= 4 and wallet != ZERO_ADDRESS and "negative" in bridge
         require(fits(name, wallet) and ("negative" in bridge) == negative, "a bridge's wallet or mark is false")
         marks[account(bridge)] = negative, bool(wallet) and (name, wallet) not in owned
     are_marked = all(("negative" in row, "wallet_not_owned" in row) == marks[account(row)] for row in answer["rows"])

@@ -64,7 +64,7 @@ pub fn check_transactions(said: &Transactions, funds: &[Fund], version: Version)
     for (bridge, rows) in said.by_bridge() {
         require!(is_sound(&bridge.fund, bridge.wallet), "a bridge's wallet does not fit named_wallets");
         let owns = |wallet| owned.contains(&(&*bridge.fund, wallet));
-        let is_attested = version >= Version::V4 && bridge.wallet.is_none() && bridge.negative;
+        let is_attested = version >= Version::V4 && bridge.wallet != Some(Address::ZERO) && bridge.negative;
         let is_shown = version >= Version::V3 && is_impossible([&bridge.opening, &bridge.chain], bridge.wallet, &owns);
         let negative = is_shown || is_attested;
         let marks = (negative, bridge.wallet.is_some_and(|it| !owns(it)));

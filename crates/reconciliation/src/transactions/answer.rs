@@ -22,7 +22,7 @@ pub struct Reconciled {
     pub worth: Worth,
     /// How many of the compared balances are negative on the chain, at either end of the period.
     pub negative_balances: u64,
-    /// Those of them that are a fund's, and negative only in one of its wallets.
+    /// Those of them that are negative only in one of a fund's wallets, or only as a wallet joins or leaves.
     pub hidden_negative_balances: u64,
     /// Each fund's part of [`Counts::matched`].
     pub matched_by_fund: BTreeMap<String, u64>,

@@ -4,6 +4,7 @@ use super::Netting;
 use crate::Amount;
 use corvid::{Address, Asset, B256, Height, Millis};
 use jiff::civil::Date;
+use num_bigint::Sign;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use std::{fmt, str::FromStr};
@@ -166,6 +167,14 @@ pub struct Leg {
 }
 
 impl Leg {
+    /// Whether it is a negative balance that joins or leaves.
+    pub(super) fn carries_debt(&self) -> bool {
+        matches!(
+            (self.direction, self.amount.0.sign()),
+            (Direction::Joined, Sign::Minus) | (Direction::Left, Sign::Plus)
+        )
+    }
+
     pub fn tx_hash(&self) -> Option<B256> {
         self.event.map(|event| event.1)
     }

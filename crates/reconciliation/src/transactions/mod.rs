@@ -92,7 +92,9 @@ pub fn compare<E>(
         }
         let opening = Amount(&facts.closing.0 - account.in_period(0..0, 0..own_legs.len()).1);
         let is_shown = is_impossible([&opening, &facts.closing], wallet, owns);
-        let is_hidden = !is_shown && facts.is_overdrawn;
+        let carries_debt = wallet.is_some_and(|it| !it.is_zero())
+            && own_legs.iter().any(|leg| terms.has(leg.block) && leg.carries_debt());
+        let is_hidden = !is_shown && (facts.is_overdrawn || carries_debt);
         result.negative_balances += u64::from(is_shown || is_hidden);
         result.hidden_negative_balances += u64::from(is_hidden);
         if !account.is_exact() {

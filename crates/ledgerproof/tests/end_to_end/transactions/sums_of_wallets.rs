@@ -111,7 +111,9 @@ async fn a_wallet_that_leaves_below_zero_is_warned_of_and_replayed() -> Result<(
     ask(&world, "funds import funds.csv")?;
     for fund in ["Elm", "Yew"] {
         site.write("rows.csv", &format!("fund,date,token,amount\n{fund},2020-01-01,OWED,1"))?;
-        for question in [&format!("{fund} --statement"), "--transactions rows.csv --unit tokens"] {
+        site.write("wallets.csv", &format!("fund,date,wallet,token,amount\n{fund},2020-01-01,{owing},OWED,1"))?;
+        let [summed, by_wallet] = ["rows", "wallets"].map(|file| format!("--transactions {file}.csv --unit tokens"));
+        for question in [format!("{fund} --statement"), summed, by_wallet] {
             for (period, is_warned) in [("150 --at 255", true), ("150 --at 199", false), ("220 --at 255", false)] {
                 let warnings = certified(&world, &format!("{question} --after {period}")).await?;
                 assert_eq!(warnings.contains("Negative balances: 2."), is_warned, "{question} {period}: {warnings}");
