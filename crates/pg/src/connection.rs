@@ -130,7 +130,7 @@ impl Connection {
     }
 
     pub async fn run(mut self, reader: Reader, mut open: Open) {
-        if let Err(error) = self.converse(reader, &mut open).await {
+        if let Err(error) = self.converse(reader.charged_to(self.memory.clone()), &mut open).await {
             self.portals.values_mut().for_each(|portal| portal.suspended.fail(&error));
             self.writer.close(error).await;
         }
@@ -143,7 +143,7 @@ impl Connection {
         let (mut is_skipping, mut awaits_ready) = (false, true);
         loop {
             let is_idle = awaits_ready && self.transaction.status == Status::Idle;
-            let frame = tokio::select! {
+            let mut frame = tokio::select! {
                 () = open.until_closing(), if is_idle => {
                     return Err(Error::new("57P01", "unavailable", "this node is stopping: connect to another").fatal());
                 }
@@ -161,6 +161,7 @@ impl Connection {
                 Ok(request) => self.interruptibly(request, &mut reader).await,
                 Err(error) => Err(error),
             };
+            drop(frame);
             let request = self.request.take();
             if let Err(error) = outcome {
                 self.fail(error, request).await?;

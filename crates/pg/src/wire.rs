@@ -4,9 +4,11 @@
 //! message and replaces bytes that are not UTF-8.
 
 use crate::error::{Error, Result};
+use admission::{Account, Busy, Held};
 use bytes::{Buf, Bytes, BytesMut, TryGetError};
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
+use query::QueryError;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -123,11 +125,17 @@ fn target(body: &mut Bytes) -> Result<Target> {
 pub struct Frame {
     pub tag: u8,
     body: Bytes,
+    /// For a long one. It has no body if that was refused.
+    memory: Option<Result<Held, Busy>>,
 }
 
 impl Frame {
-    pub fn decode(mut self) -> Result<Request> {
-        let body = &mut self.body;
+    /// The request's memory is charged for as long as the frame is kept.
+    pub fn decode(&mut self) -> Result<Request> {
+        if let Some(Err(busy)) = self.memory.take_if(|memory| memory.is_err()) {
+            return Err(QueryError::from(busy).into());
+        }
+        let body = &mut std::mem::take(&mut self.body);
         let request = match self.tag {
             b'p' => Request::Password(string(body)?),
             b'Q' => Request::Query(string(body)?),
@@ -174,20 +182,44 @@ pub fn body_size(length: u32, limit: usize) -> Result<usize> {
 pub struct Reader {
     socket: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
+    /// Who is charged for a message that is longer than the buffer.
+    owner: Option<Account>,
+    /// The message whose body is arriving, and how many bytes of that have yet to be taken from the buffer.
+    begun: Option<(Frame, usize)>,
 }
 
 impl Reader {
     pub fn new(socket: impl AsyncRead + Send + Unpin + 'static) -> Self {
-        Self { socket: Box::new(socket), buffer: BytesMut::new() }
+        Self { socket: Box::new(socket), buffer: BytesMut::new(), owner: None, begun: None }
+    }
+
+    pub fn charged_to(self, owner: Account) -> Self {
+        Self { owner: Some(owner), ..self }
     }
 
     pub async fn next(&mut self, limit: usize) -> Result<Frame> {
         loop {
-            if let Some(&[tag, a, b, c, d]) = self.buffer.first_chunk() {
+            if let (None, Some(&[tag, a, b, c, d])) = (&self.begun, self.buffer.first_chunk()) {
                 let size = body_size(u32::from_be_bytes([a, b, c, d]), limit)?;
-                if self.buffer.len() >= 5 + size {
-                    return Ok(Frame { tag, body: self.buffer.split_to(5 + size).freeze().slice(5..) });
+                let memory = self.owner.as_ref().filter(|_| size > BUFFER_BYTES).map(|owner| owner.try_hold(size));
+                self.buffer.advance(5);
+                if let Some(Ok(_)) = memory {
+                    self.buffer.reserve(size + BUFFER_BYTES - self.buffer.len().min(size));
                 }
+                self.begun = Some((Frame { tag, body: Bytes::new(), memory }, size));
+            }
+            if let Some((Frame { memory: Some(Err(_)), .. }, left)) = &mut self.begun {
+                let skipped = self.buffer.len().min(*left);
+                self.buffer.advance(skipped);
+                *left -= skipped;
+            }
+            if let Some((frame, size)) = self.begun.take_if(|(_, size)| *size <= self.buffer.len()) {
+                let body = self.buffer.split_to(size).freeze();
+                if frame.memory.is_some() {
+                    // An idle connection must not keep the memory of its longest message.
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                return Ok(Frame { body, ..frame });
             }
             self.fill().await?;
         }
@@ -302,4 +334,45 @@ fn fields(severity: &str, state: &str, message: &str) -> Vec<(u8, String)> {
     const MAX_BYTES: usize = 4000;
     let message = without_nul(&message[..message.floor_char_boundary(MAX_BYTES)]);
     vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', state.into()), (b'M', message)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use admission::Budget;
+    use futures::FutureExt;
+
+    fn query(bytes: usize) -> Vec<u8> {
+        [&b"Q"[..], &(bytes as u32 + 4).to_be_bytes(), &vec![b'a'; bytes - 1], &[0]].concat()
+    }
+
+    #[tokio::test]
+    async fn a_long_message_is_charged_from_its_first_bytes_and_leaves_nothing_behind() {
+        let (owner, (mut client, socket)) = (Budget::new("memory", 3 << 20).account("ann"), tokio::io::duplex(4 << 20));
+        let (mut reader, long) = (Reader::new(socket).charged_to(owner.clone()), query(2 << 20));
+        client.write_all(&long[..100]).await.unwrap();
+        assert!(reader.next(MAX_MESSAGE_BYTES).now_or_never().is_none());
+        assert_eq!(owner.used(), 2 << 20);
+
+        client.write_all(&[&long[100..], &query(10)[..3]].concat()).await.unwrap();
+        let mut frame = reader.next(MAX_MESSAGE_BYTES).await.ok().unwrap();
+        assert!(matches!(frame.decode(), Ok(Request::Query(sql)) if sql.len() == (2 << 20) - 1));
+        assert_eq!(owner.used(), 2 << 20);
+        drop(frame);
+        assert_eq!(owner.used(), 0);
+        assert!(!reader.buffer.try_reclaim(1 << 20), "it still has the long message's memory");
+        client.write_all(&query(10)[3..]).await.unwrap();
+        let short = reader.next(MAX_MESSAGE_BYTES).await.and_then(|mut frame| frame.decode());
+        assert!(matches!(short, Ok(Request::Query(sql)) if sql.len() == 9));
+    }
+
+    #[tokio::test]
+    async fn a_long_message_that_does_not_fit_is_refused_unkept_and_the_next_is_read() {
+        let (owner, messages) = (Budget::new("memory", 1 << 20).account("ann"), [query(2 << 20), query(10)].concat());
+        let mut reader = Reader::new(std::io::Cursor::new(messages)).charged_to(owner);
+        let mut next = async || reader.next(MAX_MESSAGE_BYTES).await.and_then(|mut frame| frame.decode());
+        assert!(matches!(next().await, Err(Error { state: "57P03", is_fatal: false, .. })));
+        assert!(matches!(next().await, Ok(Request::Query(sql)) if sql.len() == 9));
+        assert!(!reader.buffer.try_reclaim(1 << 20));
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::Parts;
 use crate::http::error::{ApiError, Result};
+use admission::{Budget, Held};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::path::PathBuf;
@@ -9,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs::File, io, os::unix::fs::FileExt};
 use store::Checksums;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
-/// The disk that all of a node's waiting files may take.
+/// The disk that one user's waiting files may take.
 const SPOOL_BYTES: usize = 16 << 30;
 
 /// How long a client may take to read a file, so that one that has stopped gives its room back.
@@ -22,15 +23,14 @@ const PART_BYTES: usize = 1 << 20;
 
 pub struct Spool {
     dir: PathBuf,
-    /// One permit for each free byte.
-    room: Arc<Semaphore>,
+    room: Budget,
 }
 
 /// A file that keeps its room until it is dropped.
 pub struct Spooled {
     file: net::on_disk::OnDisk<File>,
     sums: Checksums,
-    room: Mutex<Vec<OwnedSemaphorePermit>>,
+    room: Mutex<Held>,
 }
 
 impl Spooled {
@@ -54,23 +54,24 @@ impl FileExt for Spooled {
 
 impl Spool {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, room: Arc::new(Semaphore::new(SPOOL_BYTES)) }
+        Self { dir, room: Budget::new("room for whole files", SPOOL_BYTES) }
     }
 
-    /// An empty file.
+    /// An empty file, which is charged to the user that this task works for.
     pub fn create(&self) -> Result<Arc<Spooled>> {
         let file = block_in_place(|| tempfile::tempfile_in(&self.dir)).map_err(disk_failure)?;
         Ok(Arc::new(Spooled {
             file: net::on_disk::OnDisk::new(file),
             sums: Checksums::default(),
-            room: Mutex::default(),
+            room: self.room.account(&admission::current_user()).hold(0).into(),
         }))
     }
 
     /// The part can be read on return.
     pub fn append(&self, spooled: &Spooled, part: &[u8]) -> Result<()> {
-        let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
-        spooled.room.lock().push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
+        let length = spooled.length() as usize + part.len();
+        let fits_alone = || length <= self.room.account(&admission::current_user()).limit();
+        spooled.room.lock().try_grow_to(length).map_err(|busy| if fits_alone() { busy.into() } else { too_large() })?;
         let write = || spooled.file.write_all_at(part, spooled.length());
         block_in_place(|| store::Space::taking(&self.dir, part.len(), write)).map_err(disk_failure)?;
         spooled.sums.add(part);
@@ -112,7 +113,7 @@ fn disk_failure(error: io::Error) -> ApiError {
 
 fn too_large() -> ApiError {
     ApiError::limit(format!(
-        "files that are not streamed may take {} GiB of a node's disk together: ask for less, or stream over \
+        "a file that is not streamed may take {} GiB of a node's disk: ask for less, or stream over \
          HTTP/1.1 (in nginx, `proxy_http_version 1.1`)",
         SPOOL_BYTES >> 30
     ))
@@ -126,12 +127,24 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn a_file_past_the_room_is_refused_and_gives_back_what_it_took() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Spool { dir: dir.path().into(), room: Arc::new(Semaphore::new(10)) };
+        let spool = Spool { dir: dir.path().into(), room: Budget::new("room", 10) };
         let parts = |count| stream::repeat_with(|| Ok(Bytes::from_static(b"abcd"))).take(count).boxed();
         assert_eq!(spool.hold(parts(3)).await.err().unwrap().code, "limit");
         let (held, length) = spool.hold(parts(2)).await.unwrap();
         assert_eq!((held.try_collect::<Vec<_>>().await.unwrap().concat(), length), (b"abcdabcd".to_vec(), 8));
         assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn one_users_files_leave_room_for_anothers() {
+        let (dir, users) = (tempfile::tempdir().unwrap(), Budget::new("memory", 1));
+        let spool = Spool { dir: dir.path().into(), room: Budget::new("room", 16) };
+        let write = |user, bytes: &[u8]| {
+            users.account(user).enter(|| spool.create().and_then(|file| spool.append(&file, bytes).map(|()| file)))
+        };
+        let _all = write("ann", &[0; 16]).unwrap();
+        assert_eq!(write("ann", &[0]).err().unwrap().code, "unavailable");
+        assert_eq!(write("bob", &[0; 4]).unwrap().length(), 4);
     }
 
     #[tokio::test(flavor = "multi_thread")]
