@@ -12,6 +12,12 @@ Where a row here is about a bug that also has one further down, this one is the 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | [One hung disk filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes` |
+| [`status` took silence for a query log with nothing overdue](bugs/silence-vouches-for-the-query-log.md) | Fixed | | `nothing_is_vouched_for_while_most_voters_are_silent` |
+| [K269: an orderly stop left entries on the disks, and a notice of a loss](bugs/orderly-stop-leaves-entries-behind.md) | Fixed for a stop by SIGTERM. No fix is possible for the notice after a kill or a restore | | `orderly_restarts_of_all_nodes_name_no_loss_and_a_kill_still_does` |
+| [A restored cluster lost its query log with no notice](bugs/restored-log-vanishes-with-no-notice.md) | Fixed | | `a_restored_cluster_that_loses_its_archive_before_it_starts_says_that_its_query_log_is_lost` |
+| [Transactions that name wallets hid one that left below zero](bugs/wallet-column-hides-a-wallet-that-leaves-below-zero.md) | Fixed | | `a_wallet_that_leaves_below_zero_is_warned_of_and_replayed` |
+| [Idle PostgreSQL connections ended a node](bugs/idle-postgres-connections-end-a-node.md) | Fixed | | `a_long_message_is_charged_from_its_first_bytes_and_leaves_nothing_behind` |
+| [One analyst's uploads shut others' files out](bugs/one-users-uploads-shut-others-files-out.md) | Fixed | | `one_users_files_leave_room_for_anothers` |
 
 ### Backfill, large clusters, and the third test of backups
 
@@ -34,7 +40,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [The tip's legs could have a whole run of history refused](bugs/the-tips-legs-in-a-run-of-history.md) | Fixed | [Lone runs](lone-runs.md) | `the_tips_legs_do_not_wait_in_a_run_of_history` |
 | [The search for wallets below zero never let a large cluster fall idle](bugs/suspects-look-back-through-hot-wallets.md) | Fixed | [Design](suspects.md) | `a_job_does_not_look_back_through_a_very_busy_wallet_and_questions_still_judge_it` |
 | [A slow node keeps its job of sums](bugs/slow-node-keeps-its-sums.md) | Open. No fix has been tried | | None |
-| [`status` takes silence for a query log with nothing overdue](bugs/silence-vouches-for-the-query-log.md) | Open. No fix has been tried | | `known_issue_an_overdue_entry_is_vouched_for_while_all_who_know_of_it_are_silent` |
 | [The locator's last merge waited 70 s after a large backfill](bugs/locator-yielded-to-the-tip.md) | Fixed | [Phases](backfill-phases.md) | `many_workers_merge_without_waiting_for_the_index_by_account` |
 | [A fenced range cost its worker a whole run](bugs/a-fenced-range-cost-a-whole-run.md) | Fixed | [One machine](one-machine.md) | `a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place` |
 | [A write that was advancing was given up](bugs/an-advancing-write-was-given-up.md) | Fixed | [One machine](one-machine.md) | `a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload` |
