@@ -26,6 +26,7 @@ found it, its cause, the fix and the wrong guesses.
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
 - [record](record.md): why the record is the ledger's own log, why each start is a new Raft member, the model, and the costs. It reverses the two above
+- [members-go-by-progress](members-go-by-progress.md): making a member that answers and gets nothing done count as a dead one
 - [register-of-breaks](register-of-breaks.md): keeping what people say in files of the store, making each entry once, and why a break stands apart in each period
 - [room-for-indexes](room-for-indexes.md): indexes before events and in two zones, an even deal of shards, and a refill that yields
 - [zones](zones.md): who votes, where copies may be, and how much room repair leaves when a zone is lost

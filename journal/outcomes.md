@@ -11,6 +11,11 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [A standby with the only folder founded no cluster](bugs/standby-with-the-only-folder.md) | Fixed | | `a_standby_founds_a_new_cluster_if_it_alone_has_its_folder` |
+| [A leader that could not write the record stayed](bugs/leader-that-cannot-record-stays.md) | Fixed | | `a_leader_whose_short_requests_alone_reach_the_archive_hands_over` |
+| [A leader that lost its large packets stayed](bugs/leader-that-loses-large-packets-stays.md) | Fixed | [members-go-by-progress](members-go-by-progress.md) | `a_leader_whose_short_messages_alone_arrive_gives_way` |
+| [A voter with the best log that could not found blocked a start](bugs/best-voter-blocks-every-start.md) | Fixed | [members-go-by-progress](members-go-by-progress.md) | `the_others_start_if_the_best_log_is_with_a_voter_that_cannot_call_them` |
+| [One hung disk and one restart stopped the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Fixed | [members-go-by-progress](members-go-by-progress.md) | `a_voter_may_restart_while_anothers_disk_hangs_and_that_one_is_named` |
 | [One hung disk filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes` |
 | [`status` took silence for a query log with nothing overdue](bugs/silence-vouches-for-the-query-log.md) | Fixed | | `nothing_is_vouched_for_while_most_voters_are_silent` |
 | [K269: an orderly stop left entries on the disks, and a notice of a loss](bugs/orderly-stop-leaves-entries-behind.md) | Fixed for a stop by SIGTERM. No fix is possible for the notice after a kill or a restore | | `orderly_restarts_of_all_nodes_name_no_loss_and_a_kill_still_does` |
@@ -216,10 +221,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
-| [One hung disk and one restart stop the ledger](bugs/hung-disk-and-a-restart-stop-the-ledger.md) | Open. No fix has been tried | | `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum` |
-| [A voter with the best log that cannot found blocks a start](bugs/best-voter-blocks-every-start.md) | Open. No fix has been tried | | `known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found` |
-| [A leader that loses its large packets stays](bugs/leader-that-loses-large-packets-stays.md) | Open. No fix has been tried | | None |
-| [A leader that cannot write the record stays](bugs/leader-that-cannot-record-stays.md) | Open. No fix has been tried | | `known_issue_a_leader_that_is_cut_from_a_distant_archive_stays` |
 | [One block with slow receipts stops W](bugs/slow-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_prompt_polls_take_back_the_time_that_slow_receipts_need` |
 | [A block with over 256 MiB of receipts stops W](bugs/large-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_a_block_with_over_256_mib_of_receipts_is_called_malformed` |
 | [Large blocks after quiet ones end a replay](bugs/sudden-large-blocks-end-a-replay.md) | Open. No fix has been tried | | `known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill` |
@@ -230,7 +231,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | A new ABI waits for the source | Open | | `known_issue_no_sums_are_planned_while_a_range_waits_for_the_source` |
 | A hung first worker stops the close of periods | Open | | `known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing` |
 | A node that is cut from the bucket holds up all sign-offs | Open | | None |
-| A standby with the only folder founds no cluster | Open | | `known_issue_a_standby_with_the_only_folder_founds_no_cluster` |
 | With slow syncs, idle nodes refuse most questions | Open | | `known_issue_questions_that_only_wait_for_slow_syncs_are_refused_as_costly` |
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |

@@ -6,6 +6,11 @@
 
 **Cause.** Only the best candidate founds, and the others wait for it with no limit. It counts as fit if it can read the record, even after a founding has failed or while it sees no majority.
 
-**Fix.** None has been tried.
+**Fix.** A member that fails to found, or that the others await in vain, has missed a turn. Those with the most are passed over while a majority is left without them: see [the design](../members-go-by-progress.md).
+A founder that could not read the record after its own entry used to try for ever, while it told the others that it was founding. Now that founding fails too.
 
-**Test.** `known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found`. It shows the rule's decisions for the one-way cut.
+**Cost.** A start beside a voter that cannot call takes about 6 s longer. If the other voters' disks have also gone back, commits that only the passed-over log had and that were not recorded are lost, as if it were down.
+
+**Left.** A voter that is needed for the majority and has the best log must found itself.
+
+**Tests.** `the_others_start_if_the_best_log_is_with_a_voter_that_cannot_write_the_archive`, `the_others_start_if_the_best_log_is_with_a_voter_that_cannot_call_them`, and in the model `whoever_is_passed_over_nothing_is_lost_and_a_member_that_does_nothing_holds_up_no_majority`.

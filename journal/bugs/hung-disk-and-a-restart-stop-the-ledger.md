@@ -6,6 +6,9 @@
 
 **Cause.** A new process gets its seat by a commit of the old seats, which needs the hung disk. `can_elect` counts every member that answers a survey, and a standing does not say that its log stands still. So nobody founds a new generation.
 
-**Fix.** None has been tried.
+**Fix.** A member whose disk hangs falls silent to the others, who then do what they do for a dead one: see [the design](../members-go-by-progress.md). That covers its log, its snapshots and the steps of a start.
+So a founder whose disk hangs no longer holds the others either, a hung leader is replaced, and a standby takes a hung voter's vote. The member names its disk to `status`.
 
-**Test.** `known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum`. It shows the rule's decision, with no real disk.
+**Cost.** The cluster still stands for the first 10 s of the hang, if the restart comes that soon.
+
+**Tests.** `a_voter_may_restart_while_anothers_disk_hangs_and_that_one_is_named` and `the_others_start_if_the_founders_disk_hangs`.

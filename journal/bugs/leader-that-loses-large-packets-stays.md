@@ -6,6 +6,7 @@
 
 **Cause.** Heartbeats are short, so nobody suspects it. It knows that it commits nothing, but hands over only if it is unanswered or unheard.
 
-**Fix.** None has been tried.
+**Fix.** The leader notes how each sending of entries ends. If a quorum answers its heartbeats while its entries keep failing to reach one, it resigns: see [the design](../members-go-by-progress.md).
+It cannot hand over, since no successor has its last entries. Its log is the longest and votes are short, so it would be elected again, and therefore abstains for 5 s.
 
-**Test.** None. One whose relays swallowed large messages never saw a leader that stayed and refused reads, and why was not traced.
+**Test.** `a_leader_whose_short_messages_alone_arrive_gives_way`.

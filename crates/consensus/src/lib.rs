@@ -15,6 +15,7 @@ mod halt;
 mod messages;
 mod mirror;
 mod node;
+mod pace;
 mod raft;
 mod record;
 mod rejoin;
@@ -54,7 +55,10 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     if founders.is_empty() {
         return Err(StartError::NoFounders);
     }
+    let folder = node.roles.ledger.then(|| Folder::open(&dir)).transpose()?;
     let local = Arc::new(LocalNode {
+        watchdog: folder.as_ref().map(Folder::watchdog).unwrap_or_default(),
+        commit_time: Default::default(),
         vitals: Vitals::new(node.name.clone()),
         replica: Arc::new(replica::Replica::new(node.roles.ledger)),
         leader: Finder::default(),
@@ -70,6 +74,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         callers: Default::default(),
         ended: Default::default(),
         last_run: Default::default(),
+        missed_turns: Default::default(),
         comparisons: Default::default(),
         owned: Default::default(),
         answered: Default::default(),
@@ -81,8 +86,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         founders,
         peers: peers.refusing(routes.revoked()),
     });
-    if local.node.roles.ledger {
-        local.start_member(Folder::open(&dir)?, routes);
+    if let Some(folder) = folder {
+        local.start_member(folder, routes);
     }
     mirror::feed::serve(local.clone(), routes);
     client::hail::start(local.clone(), routes);

@@ -20,7 +20,11 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(4);
 
 /// How long a call of this size may stand still. The time in which its bytes move does not count.
 pub fn timeout_for(bytes: usize) -> Duration {
-    BASE_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
+    BASE_TIMEOUT + time_to_save(bytes)
+}
+
+pub fn time_to_save(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,8 +59,8 @@ pub enum Answer {
     Applied(Applied),
     Clock(SystemTime),
     Read(Box<AppliedState>),
-    /// With the leader's revision.
-    Heard(Revision),
+    /// With the leader's revision, and the time that its commits usually take.
+    Heard(Revision, Duration),
     Position(Box<Position>),
     Elsewhere(Option<Lead>),
     Problem(Option<String>),

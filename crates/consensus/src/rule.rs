@@ -9,6 +9,9 @@
 //!    them, the record has every commit that anyone was told of.
 //! 3. It appends the new generation to the record. The old one can then record nothing, and so shows nothing new.
 //!
+//! A member that answers and gets nothing done must hold up no more than a dead one. So those that have missed the most turns
+//! are *passed over*, as if they were absent, wherever a majority is left without them.
+//!
 //! The old generation may still have a quorum, if a moved member's old process lives on. So a read needs the word of
 //! more than a bare majority that they know of no later generation, or else a look at the record: see [`is_vouched_for`].
 
@@ -36,6 +39,8 @@ pub struct Standing {
     /// It knows that the generations up to this number are over.
     pub ended: u64,
     pub activity: Activity,
+    /// How often it was to found a generation or to lead one, and did not. Whoever hears it adds what it has seen itself.
+    pub missed_turns: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +136,17 @@ impl Standing {
         matches!(self.activity, Activity::Waiting | Activity::Trusted)
     }
 
+    /// Whether it has at most the one entry with which a new cluster's founders begin.
+    fn is_new(&self) -> bool {
+        self.generation.number == 0 && self.last.is_none_or(|(.., index)| index == 0)
+    }
+
+    /// What is held against it. A log from before the record may have changes that nothing else has, so it is always awaited.
+    fn demerit(&self) -> u32 {
+        let is_indispensable = self.generation.number == 0 && !self.is_new();
+        if self.activity == Activity::Led || is_indispensable { 0 } else { self.missed_turns }
+    }
+
     pub fn seats(&self, id: MemberId) -> bool {
         self.seats.iter().any(|seats| seats.contains_key(&id))
     }
@@ -146,6 +162,16 @@ pub struct Survey<'a> {
     /// Whether voters that are absent have had their moment to come. They may have commits that an older disk lacks.
     pub has_waited: bool,
 }
+
+/// Who is to found the next generation.
+struct Plan<'a> {
+    founder: &'a Standing,
+    founding: Founding,
+    has_every_voter: bool,
+}
+
+/// As a tolerance: nobody is passed over.
+const ANY: u32 = u32::MAX;
 
 impl Survey<'_> {
     pub fn decide(&self) -> Decision {
@@ -175,10 +201,23 @@ impl Survey<'_> {
     /// But a generation that is left, or founded again, because some members were only slow costs seconds of service.
     pub fn is_conclusive(&self) -> bool {
         if self.own.is_running() {
-            self.has_ended(self.own.generation) || self.can_elect(self.own.generation)
+            self.has_ended(self.own.generation) || self.candidate(self.own.generation, 0).is_some()
         } else {
             matches!(self.decide(), Decision::Join(_))
         }
+    }
+
+    /// The others that must act before the ledger can go on, unless it has a leader or is being founded.
+    pub fn awaited(&self) -> BTreeSet<MemberId> {
+        let is_busy = self.others.iter().any(|other| matches!(other.activity, Activity::Led | Activity::Founding));
+        let Some(record) = self.record.filter(|_| !is_busy) else { return BTreeSet::new() };
+        let open = self.all().filter(|member| member.is_running() && !self.is_over(member.generation));
+        let candidate = open.filter_map(|member| self.candidate(member.generation, ANY)).next();
+        let awaited = match candidate {
+            Some(it) => self.all().filter(|voter| !voter.is_running() && it.seats(voter.id)).chain([it]).collect(),
+            None => Vec::from_iter(self.plan(record).map(|plan| plan.founder)),
+        };
+        awaited.iter().map(|member| member.id).filter(|id| *id != self.own.id).collect()
     }
 
     /// Another generation must know of more. A longer history may be a different one, so it must also have what this member
@@ -195,6 +234,19 @@ impl Survey<'_> {
         self.others.iter().chain([self.own])
     }
 
+    /// The members with no more than this against them.
+    fn within(&self, tolerance: u32) -> impl Iterator<Item = &Standing> {
+        self.all().filter(move |member| member.demerit() <= tolerance)
+    }
+
+    /// Those that pass someone over, from the strictest, and then [`ANY`].
+    fn tolerances(&self) -> BTreeSet<u32> {
+        let mut tolerances = BTreeSet::from_iter(self.all().map(Standing::demerit));
+        tolerances.pop_last();
+        tolerances.insert(ANY);
+        tolerances
+    }
+
     fn head(&self) -> Option<&Head> {
         self.record?.head.as_ref()
     }
@@ -205,13 +257,18 @@ impl Survey<'_> {
 
     /// A generation that lacks a quorum is left only for one that can be founded, since its members may be merely cut off.
     fn is_over(&self, generation: Generation) -> bool {
-        let can_be_succeeded = || match self.head() {
-            Some(head) if head.generation == generation => is_majority(&head.voters, |name| self.is_there(name)),
-            _ => self.all().any(|member| is_majority(&names(&member.seats), |name| self.is_there(name))),
-        };
         let is_waived = || self.all().any(|member| member.activity == Activity::Trusted);
-        self.has_ended(generation)
-            || (self.record.is_some() && !self.can_elect(generation) && (can_be_succeeded() || is_waived()))
+        let can_be_succeeded = |tolerance| {
+            let is_there =
+                |name: &NodeName| self.within(tolerance).any(|it| it.name == *name && it.activity != Activity::Unfit);
+            match self.head() {
+                _ if tolerance == ANY && is_waived() => true,
+                Some(head) if head.generation == generation => is_majority(&head.voters, is_there),
+                _ => self.all().any(|member| is_majority(&names(&member.seats), is_there)),
+            }
+        };
+        let is_lost = |tolerance| self.candidate(generation, tolerance).is_none() && can_be_succeeded(tolerance);
+        self.has_ended(generation) || (self.record.is_some() && self.tolerances().into_iter().any(is_lost))
     }
 
     fn has_ended(&self, generation: Generation) -> bool {
@@ -219,18 +276,16 @@ impl Survey<'_> {
             || self.head().is_some_and(|head| head.generation.number > generation.number)
     }
 
-    fn is_there(&self, name: &NodeName) -> bool {
-        self.all().any(|member| member.name == *name && member.activity != Activity::Unfit)
-    }
-
-    /// Whether some member of `generation` could win the votes of those at hand. One that waits with a seat is about to join.
-    fn can_elect(&self, generation: Generation) -> bool {
+    /// The best member of `generation` that could win the votes of those at hand. One that waits with a seat is about to join.
+    fn candidate(&self, generation: Generation, tolerance: u32) -> Option<&Standing> {
         let runs = |member: &&Standing| member.is_running() && member.generation == generation;
-        self.all().filter(runs).filter(|member| member.seats(member.id)).any(|candidate| {
+        let can_win = |candidate: &&Standing| {
             let backs = |voter: &Standing| !voter.is_running() || (runs(&voter) && voter.last <= candidate.last);
-            let is_won = |id: &&MemberId| self.all().any(|voter| voter.id == **id && backs(voter));
+            let is_won = |id: &&MemberId| self.within(tolerance).any(|voter| voter.id == **id && backs(voter));
             candidate.seats.iter().all(|seats| 2 * seats.keys().filter(is_won).count() > seats.len())
-        })
+        };
+        let seated = self.within(tolerance).filter(runs).filter(|member| member.seats(member.id));
+        seated.filter(can_win).max_by_key(|member| (member.last, member.id))
     }
 
     fn found(&self, record: &Reading) -> Decision {
@@ -243,10 +298,25 @@ impl Survey<'_> {
             if is_recorded && has_lost && running.activity == Activity::Led {
                 return Decision::Conflict;
             }
-            if self.can_elect(running.generation) {
+            if self.candidate(running.generation, ANY).is_some() {
                 return Decision::Wait(Obstacle::Others);
             }
         }
+        match self.plan(record) {
+            Ok(plan) if plan.founder.id == self.own.id && (plan.has_every_voter || self.has_waited) => {
+                Decision::Found(plan.founding)
+            }
+            plan => Decision::Wait(plan.err().unwrap_or(Obstacle::Others)),
+        }
+    }
+
+    fn plan(&self, record: &Reading) -> Result<Plan<'_>, Obstacle> {
+        let plans = self.tolerances().into_iter().map(|tolerance| self.plan_within(record, tolerance));
+        plans.reduce(Result::or).expect("there is always one tolerance")
+    }
+
+    /// What a member that is passed over remembers still counts. An operator's word is only for voters that are absent.
+    fn plan_within(&self, record: &Reading, tolerance: u32) -> Result<Plan<'_>, Obstacle> {
         let remembered = self.all().map(|member| self.remembered(member)).max().unwrap_or(0);
         let whole = record.head.as_ref().filter(|_| remembered <= record.last);
         // A log's own voters count unless the record is further.
@@ -256,33 +326,36 @@ impl Survey<'_> {
             }
             _ => names(&member.seats),
         };
-        let is_trusted = self.all().any(|member| member.activity == Activity::Trusted) && self.has_waited;
+        let is_trusted =
+            tolerance == ANY && self.all().any(|member| member.activity == Activity::Trusted) && self.has_waited;
         let is_voter = |member: &&Standing| voters_of(member).iter().any(|set| set.contains(&member.name));
-        let candidates = self.all().filter(|member| member.can_found() && (is_trusted || is_voter(member)));
-        let Some(best) = candidates.max_by_key(|member| (member.generation.number, member.last, member.id)) else {
+        let ready = || self.within(tolerance).filter(|member| member.can_found());
+        // A standby may be the only one with its folder from `init`.
+        let has_first_entry = |member: &Standing| record.last == 0 && member.is_new() && member.last.is_some();
+        let candidates = ready().filter(|member| is_trusted || is_voter(member) || has_first_entry(member));
+        let Some(best) = candidates.max_by_key(|it| (it.generation.number, it.last, is_voter(it), it.id)) else {
             let is_lost = whole.is_none() && self.all().all(|member| member.last.is_none());
-            return Decision::Wait(if is_lost { Obstacle::Damage } else { Obstacle::Others });
+            return Err(if is_lost { Obstacle::Damage } else { Obstacle::Others });
         };
 
         let voters = voters_of(best);
         let counted = &voters | &whole.map(|head| head.voters.clone()).unwrap_or_default();
-        let is_ready = |name: &NodeName| self.all().any(|member| member.name == *name && member.can_found());
+        let is_ready = |name: &NodeName| ready().any(|member| member.name == *name);
         let absent = BTreeSet::from_iter(counted.iter().flatten().filter(|name| !is_ready(name)).cloned());
         let has_majority = is_majority(&counted, is_ready);
         // A new cluster's founders have one entry, which lists them. Any other log may be newer than those at hand.
-        let is_new = record.last == 0 && best.generation.number == 0 && best.last.is_none_or(|(.., index)| index == 0);
+        let is_new = record.last == 0 && best.is_new();
         if whole.is_none() && (best.remembered < remembered.max(record.last) || best.last.is_none()) {
-            Decision::Wait(Obstacle::Damage)
+            Err(Obstacle::Damage)
         } else if whole.is_none() && !is_new && !absent.is_empty() && !is_trusted {
-            Decision::Wait(Obstacle::EveryVoter(absent))
+            Err(Obstacle::EveryVoter(absent))
         } else if !has_majority && !is_trusted {
-            Decision::Wait(Obstacle::Voters(absent))
-        } else if best.id != self.own.id || !(absent.is_empty() || self.has_waited) {
-            Decision::Wait(Obstacle::Others)
+            Err(Obstacle::Voters(absent))
         } else {
-            let present = || self.all().filter(|member| member.can_found()).map(|member| member.name.clone());
+            let present = || ready().map(|member| member.name.clone());
             let voters = if has_majority && is_voter(&best) { voters } else { [present().collect()].into() };
-            Decision::Found(Founding { voters, mends_after: whole.is_none().then_some(remembered) })
+            let founding = Founding { voters, mends_after: whole.is_none().then_some(remembered) };
+            Ok(Plan { founder: best, founding, has_every_voter: absent.is_empty() })
         }
     }
 }

@@ -10,15 +10,15 @@ mod slow_syncs;
 use corvid::{B256, Chain, Checkpoint};
 use ed25519_dalek::SigningKey;
 use ledger::{Command, Genesis, Ledger};
-use slow_syncs::{HUNG, sync_time};
+use slow_syncs::{HUNG, SLOWER, sync_time};
 use std::path::PathBuf;
 
 /// No sync ends in these folders until it is dropped.
-struct Hanging([PathBuf; 2]);
+struct Hanging(Vec<PathBuf>);
 
 impl Hanging {
-    fn on(folders: [PathBuf; 2]) -> Self {
-        let folders = folders.map(|folder| folder.canonicalize().unwrap());
+    fn on(folders: impl IntoIterator<Item = PathBuf>) -> Self {
+        let folders = Vec::from_iter(folders.into_iter().map(|folder| folder.canonicalize().unwrap()));
         HUNG.lock().unwrap().extend(folders.clone());
         Self(folders)
     }
@@ -40,6 +40,25 @@ fn leaders_are_still_elected_and_commit() {
     cluster.kill(leader);
     let survivor = (leader + 1) % 3;
     cluster.assert_holds(survivor, &[first, cluster.write(survivor)]);
+}
+
+#[test]
+fn a_stream_of_requests_is_committed_although_each_sync_outlasts_a_calls_timeout() {
+    let cluster = rig::Cluster::running(3);
+    let leader = cluster.leader();
+    let ledger = cluster.node(leader).ledger.clone();
+    let stream = cluster.node(leader).runtime.spawn(async move {
+        for nth in 0.. {
+            let (ledger, funds) = (ledger.clone(), [(format!("stream {nth}"), Vec::new())].into());
+            tokio::spawn(async move { ledger.submit(Command::ImportFunds(funds)).await });
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    });
+    SLOWER.lock().unwrap().extend((0..3).map(|n| cluster.dir(n).canonicalize().unwrap()));
+    let marks = [cluster.write(leader), cluster.write(leader)];
+    stream.abort();
+    SLOWER.lock().unwrap().clear();
+    cluster.assert_holds(leader, &marks);
 }
 
 #[test]
@@ -116,4 +135,37 @@ fn no_read_is_confirmed_while_a_dispute_waits_for_its_commit_though_its_finder_d
     assert!(cluster.try_read(leader).is_none());
     drop(hanging);
     (0..3).for_each(|n| assert!(cluster.read(n).log.conflict.is_some()));
+}
+
+#[test]
+fn a_voter_may_restart_while_anothers_disk_hangs_and_that_one_is_named() {
+    let mut cluster = rig::Cluster::running(3);
+    let leader = cluster.leader();
+    let [hung, restarted] = [1, 2].map(|nth| (leader + nth) % 3);
+    let hanging = Hanging::on([cluster.dir(hung)]);
+    let first = cluster.write(leader);
+    cluster.kill(restarted);
+    cluster.start(restarted);
+    cluster.assert_holds(restarted, &[first, cluster.write(leader)]);
+    let node = cluster.node(leader);
+    let blame = [format!("{}: the disk of its ledger hangs", cluster.name(hung))];
+    rig::eventually("the blame", || {
+        (node.block_on(node.ledger.troubled_members(rig::DEADLINE)) == blame).then_some(())
+    });
+    drop(hanging);
+    cluster.assert_holds(hung, &[first]);
+}
+
+#[test]
+fn the_others_start_if_the_founders_disk_hangs() {
+    let mut cluster = rig::Cluster::running(3);
+    let mark = cluster.write(0);
+    cluster.await_voters(0, &[0, 1, 2]);
+    cluster.kill_all();
+    (1..3).for_each(|n| cluster.wipe(n));
+    cluster.start(0);
+    cluster.await_problem(0, "waiting for");
+    let _hanging = Hanging::on([cluster.dir(0)]);
+    cluster.start_all(1..3);
+    cluster.assert_holds(1, &[mark]);
 }

@@ -7,7 +7,7 @@ use ledger::{Ledger, NodeName, State};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A disk hangs if one write or sync takes longer.
+/// The query log's disk hangs if one write or sync takes longer.
 const HUNG: Duration = Duration::from_secs(10);
 
 /// It is slow while so many writes have each taken longer than this within that time. One alone is usual on a busy disk.
@@ -22,10 +22,14 @@ const SLOW_DISK: &str = "has a slow disk, whose syncs take over a second";
 pub async fn report(node: &Node) -> ! {
     let (vitals, mut slow_writes) = (node.ledger.vitals(), <[SlowWrites; 2]>::default());
     loop {
-        let stalls = [("ledger", node.ledger.disk_stall()), ("query log", node.query_log.disk_stall())];
+        let query_log = node.query_log.disk_stall();
+        let disks = [
+            ("ledger", node.ledger.disk_stall(), node.ledger.is_disk_hung()),
+            ("query log", query_log, query_log > HUNG),
+        ];
         let (now, mut is_slow) = (Instant::now(), false);
-        for ((what, stall), slow_writes) in stalls.into_iter().zip(&mut slow_writes) {
-            let problem = (stall > HUNG).then(|| format!("the disk of its {what} hangs"));
+        for ((what, stall, is_hung), slow_writes) in disks.into_iter().zip(&mut slow_writes) {
+            let problem = is_hung.then(|| format!("the disk of its {what} hangs"));
             vitals.set_problem(&format!("disk of the {what}"), problem);
             is_slow |= slow_writes.are_many(stall, now);
         }

@@ -16,13 +16,17 @@ use std::time::{Duration, SystemTime};
 use std::{collections::BTreeMap, future::ready};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The largest encoded command: a fund list of about a million wallets.
 pub const MAX_COMMAND_BYTES: usize = 64 << 20;
 
 /// A request is waited for while it is on its way, but only so many times over, or repeats would keep it alive for good.
 const AWAITED_COPIES: usize = 3;
+
+/// A request may also wait for so many of the ledger's usual commits. A change takes three, each of which may just miss one,
+/// and may come just after a cut.
+const AWAITED_COMMITS: u32 = 10;
 
 static EMPTY: LazyLock<View> = LazyLock::new(View::default);
 
@@ -93,7 +97,7 @@ impl Consensus {
                 }
             }
         };
-        match unless_overdue(bytes, &transfer, applied).await {
+        match self.unless_overdue(bytes, &transfer, applied).await {
             Some(result) => Ok(result?),
             None if let Some(result) = committed.filter(|_| self.leader().is_some()) => {
                 let refused = |refusal| format!("{UNRECORDED_REFUSAL}: {refusal}");
@@ -162,22 +166,28 @@ impl Ledger for Consensus {
     }
 }
 
-/// The result of the `work` on a request of so many `bytes`, or `None` once its caller has waited long enough.
-async fn unless_overdue<T>(bytes: usize, transfer: &Transfer, work: impl Future<Output = T>) -> Option<T> {
-    let patience = SUBMIT_PATIENCE + timeout_for(bytes);
-    let sent_in_vain = async {
-        sleep(patience).await;
-        while transfer.progress.bytes() < (AWAITED_COPIES * bytes) as u64 {
-            sleep(RETRY_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        result = transfer.progress.unless_stalled(patience, work) => result,
-        () = sent_in_vain => None,
-    }
-}
-
 impl Consensus {
+    /// The result of the `work` on a request of so many `bytes`, or `None` once its caller has waited long enough.
+    async fn unless_overdue<T>(&self, bytes: usize, transfer: &Transfer, work: impl Future<Output = T>) -> Option<T> {
+        let (began, least) = (Instant::now(), SUBMIT_PATIENCE + timeout_for(bytes));
+        let is_overdue = || {
+            let commit_time = self.leader().map_or(Duration::ZERO, |_| *self.local.commit_time.lock());
+            let is_sent_in_vain = transfer.progress.bytes() >= (AWAITED_COPIES * bytes) as u64;
+            let since = if is_sent_in_vain { began } else { transfer.progress.last_since(began) };
+            since.elapsed() >= least + AWAITED_COMMITS * commit_time
+        };
+        let overdue = async {
+            sleep(least).await;
+            while !is_overdue() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = work => Some(result),
+            () = overdue => None,
+        }
+    }
+
     /// Like [`Ledger::view`], but a member that is starting gives what its disk had. That is only for saying what is wrong.
     pub fn last_known_view(&self) -> View {
         self.local.replica.view()
@@ -301,7 +311,8 @@ impl Consensus {
                 local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address));
             }
         }
-        if let Answer::Heard(revision) = answer {
+        if let Answer::Heard(revision, commit_time) = answer {
+            *local.commit_time.lock() = commit_time;
             local.note_heard(revision);
         }
         Some(answer)

@@ -8,4 +8,9 @@ impl Consensus {
     pub fn disk_stall(&self) -> Duration {
         self.local.member().map_or(Duration::ZERO, |member| member.log.disk().stall())
     }
+
+    /// Whether any work on its member's folder is long overdue. The member is then silent to the others.
+    pub fn is_disk_hung(&self) -> bool {
+        self.local.watchdog.is_hung()
+    }
 }

@@ -13,6 +13,7 @@ use crate::halt::Alarm;
 use crate::node::finder::Finder;
 use crate::node::incoming::Incoming;
 use crate::node::watch::{Looks, Moment};
+use crate::raft::progress::Progress;
 use crate::raft::proposals::Proposals;
 use crate::record::RecordLog;
 use crate::replica::Replica;
@@ -20,11 +21,12 @@ use crate::rule::Activity;
 use crate::storage::head_start::HeadStart;
 use crate::storage::log::Log;
 use crate::storage::machine::{Machine, SnapshotFile};
+use crate::storage::watchdog::Watchdog;
 use crate::types::{AppliedState, Ballot, MemberId, MemberInfo, Membership, Types};
 use ledger::{FailureDetector, Generation, Incarnation, Mark, NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -45,6 +47,10 @@ pub struct LocalNode {
     pub leader: Finder,
     pub phase: Mutex<Phase>,
     pub alarm: Alarm,
+    /// That of its member's folder.
+    pub watchdog: Arc<Watchdog>,
+    /// How long the ledger's commits usually take, by the leader's last word.
+    pub commit_time: Mutex<Duration>,
     pub has_joined: AtomicBool,
     /// Set once its view has been level with the ledger. Until then a member's is whatever its disk had.
     pub has_caught_up: tokio::sync::SetOnce<()>,
@@ -62,6 +68,8 @@ pub struct LocalNode {
     pub ended: AtomicU64,
     /// The number of the last generation in which this process has run a member.
     pub last_run: AtomicU64,
+    /// How often it has failed to found a generation or to get its entries out, since it last joined or led with success.
+    pub missed_turns: AtomicU32,
     pub comparisons: one_archive::Comparisons,
     /// When it began the last reading that showed no later cluster to own the archive.
     pub owned: Mutex<Option<Moment>>,
@@ -98,6 +106,10 @@ pub struct LocalMember {
     pub proposals: Proposals,
     pub looks: Mutex<Looks>,
     pub doubts: Mutex<Doubts>,
+    /// It has given up the lead, and stands for no election until then.
+    pub abstains_until: Mutex<Option<Instant>>,
+    /// While it leads: whether a write of the record has failed, and none has succeeded since.
+    pub fails_to_record: AtomicBool,
     /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
     contact: Mutex<(Instant, bool)>,
 }
@@ -119,8 +131,7 @@ pub struct LeaderState {
     /// When each node was last heard.
     pub heard: BTreeMap<NodeName, Instant>,
     pub claims: Claims,
-    /// The index of the first entry that is yet to be applied, and since when it has been that.
-    pub awaited: Option<(u64, Instant)>,
+    pub progress: Progress,
 }
 
 /// The member that each node's heartbeats say it runs.
@@ -142,6 +153,8 @@ impl LocalMember {
             proposals: Proposals::default(),
             looks: Mutex::default(),
             doubts: Mutex::default(),
+            abstains_until: Mutex::default(),
+            fails_to_record: AtomicBool::default(),
             contact: Mutex::new((Instant::now(), false)),
         }
     }

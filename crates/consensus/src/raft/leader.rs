@@ -4,12 +4,13 @@ use crate::halt::Halt;
 use crate::messages::{Answer, Ask, BASE_TIMEOUT, Lead, Position, SUBMIT_PATIENCE, timeout_for};
 use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
 use crate::raft::membership::{self, DEAF_AFTER};
+use crate::raft::progress::Progress;
 use crate::types::{Ballot, LogId, MemberId, Metrics, NOBODY, Types, Vote, encode};
 use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
@@ -18,10 +19,14 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 /// would sit out does not cost an election.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
 
-/// A leader that has committed none of its entries for this long confirms no reads. Voters answer its heartbeats even
-/// while their disks hang, and a dispute that no node has recognised may be among what waits.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// Such a leader confirms no reads, since a dispute that no node has recognised may be among what waits.
 const STUCK: &str = "it leads the ledger and can commit nothing: too few voters save its entries";
+
+const HUNG: &str = "the disk of its ledger hangs";
+
+/// How long a member that has given up the lead leaves it to the others, beside the time of so many syncs.
+const ABSTENTION: Duration = Duration::from_secs(5);
+pub const SYNCS_TO_ELECT: u32 = 6;
 
 /// Under which the member reports its problem.
 pub const PROBLEM_KEY: &str = "ledger";
@@ -35,7 +40,8 @@ impl LocalNode {
         let answer = match (ask, self.member()) {
             (Ask::Problem, member) => {
                 let stuck = member.filter(|member| member.is_stuck()).map(|_| STUCK.into());
-                Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY).or(stuck)))
+                let hung = self.watchdog.is_hung().then(|| HUNG.into());
+                Some(Answer::Problem(hung.or(self.vitals.problem(PROBLEM_KEY)).or(stuck)))
             }
             (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
             (Ask::Position | Ask::Read, _) if self.awaits_dispute() => None,
@@ -91,6 +97,7 @@ impl LocalNode {
 
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
         let raft = member.raft.get()?;
+        let heard = |leading: &LeaderState| Answer::Heard(self.replica.revision(), leading.progress.commit_time());
         match ask {
             Ask::Submit(request, deadline) => {
                 let missed = deadline.filter(|deadline| deadline.time <= SystemTime::now());
@@ -108,13 +115,13 @@ impl LocalNode {
                 leading.heard.insert(heartbeat.node.clone(), Instant::now());
                 leading.claims.extend(id.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
                 leading.detector.hear(heartbeat, leading.began.elapsed());
-                member.is_in_touch().then(|| Answer::Heard(self.replica.revision()))
+                member.is_in_touch().then(|| heard(leading))
             }
             Ask::ForwardedBeat(heartbeat) => {
                 let mut leading = member.leader_state.lock();
                 let leading = leading.as_mut()?;
                 leading.detector.hear(heartbeat, leading.began.elapsed());
-                member.is_in_touch().then(|| Answer::Heard(self.replica.revision()))
+                member.is_in_touch().then(|| heard(leading))
             }
             Ask::WhoLeads | Ask::Position | Ask::Problem | Ask::Forward(..) => None,
         }
@@ -150,7 +157,13 @@ impl LocalNode {
         if let Some(predecessor) = self.leader.newest() {
             detector.suspect(predecessor.info.name);
         }
-        LeaderState { began: Instant::now(), detector, heard: BTreeMap::new(), claims: Claims::new(), awaited: None }
+        LeaderState {
+            began: Instant::now(),
+            detector,
+            heard: BTreeMap::new(),
+            claims: Claims::new(),
+            progress: Progress::default(),
+        }
     }
 
     async fn lead(&self, member: &LocalMember, raft: &Raft, ballot: Option<Ballot>) {
@@ -169,6 +182,12 @@ impl LocalNode {
                 matches!(timeout(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await, Ok(Ok(_)));
             let metrics = raft.metrics().borrow_watched().clone();
             let unanswered = metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.into_inner().elapsed());
+            if self.judge_progress(member, &metrics) {
+                tracing::warn!("this leader's entries reach too few voters, though those answer it, so it resigns");
+                self.missed_turns.fetch_add(1, Ordering::Relaxed);
+                member.abstain();
+                resign(raft, member.id).await;
+            }
             // Raft notes no answers for an only voter, which is not current while it applies a large entry.
             let is_alone = metrics.membership_config.voter_ids().eq([member.id]);
             if is_current || is_alone || unanswered < HEARTBEAT_INTERVAL {
@@ -180,7 +199,6 @@ impl LocalNode {
             let (commands, change) = {
                 let mut leading = member.leader_state.lock();
                 let Some(leading) = leading.as_mut() else { return };
-                leading.note_awaited(&metrics);
                 if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
                     awake_since = Instant::now();
                     changes.spawn(hand_over(
@@ -208,20 +226,39 @@ impl LocalNode {
             timeout(PROPOSAL_TIMEOUT, futures::future::join_all(proposals)).await.ok();
         }
     }
+
+    /// Notes how far the leader has got, and tells whether it is to resign for sending in vain.
+    fn judge_progress(&self, member: &LocalMember, metrics: &Metrics) -> bool {
+        let mut leading = member.leader_state.lock();
+        let Some(leading) = leading.as_mut() else { return false };
+        let next = metrics.last_applied.map_or(0, |id| id.index + 1);
+        if leading.progress.note_applied(next, metrics.last_log_index >= Some(next), Instant::now()) {
+            self.missed_turns.store(0, Ordering::Relaxed);
+        }
+        let is_in_vain = leading.sends_in_vain(metrics);
+        leading.progress.excuse(|_| is_in_vain);
+        is_in_vain
+    }
 }
 
 impl LocalMember {
     fn is_stuck(&self) -> bool {
-        let awaited = self.leader_state.lock().as_ref().and_then(|leading| leading.awaited);
-        awaited.is_some_and(|(_, since)| since.elapsed() > STUCK_AFTER)
+        self.leader_state.lock().as_ref().is_some_and(|leading| leading.progress.is_stuck(Instant::now()))
+    }
+
+    /// For one that gives up the lead. It has the longest log, and so might well be elected again.
+    pub fn abstain(&self) {
+        let election = SYNCS_TO_ELECT * self.log.disk().watchdog().sync_time();
+        *self.abstains_until.lock() = Some(Instant::now() + ABSTENTION + election);
     }
 }
 
 impl LeaderState {
-    fn note_awaited(&mut self, metrics: &Metrics) {
-        let next = metrics.last_applied.map_or(0, |id| id.index + 1);
-        let same = self.awaited.filter(|&(index, _)| index == next);
-        self.awaited = (metrics.last_log_index >= Some(next)).then(|| same.unwrap_or((next, Instant::now())));
+    /// Whether a quorum answers its heartbeats, and its entries reach none, as when only short packets pass.
+    fn sends_in_vain(&mut self, metrics: &Metrics) -> bool {
+        let answers = |id: &MemberId| membership::silence(metrics, id) < DEAF_AFTER;
+        self.progress.excuse(|id| !answers(id));
+        is_quorum(metrics, answers) && !is_quorum(metrics, |id| answers(id) && !self.progress.is_out_of_reach(id))
     }
 
     fn unheard(&self, name: &NodeName) -> Duration {
@@ -233,8 +270,13 @@ impl LeaderState {
         let is_heard = |id: &MemberId| {
             *id == metrics.id || membership.get_node(id).is_some_and(|info| self.unheard(&info.name) < DEAF_AFTER)
         };
-        membership.get_joint_config().iter().all(|voters| membership::is_majority(voters, is_heard))
+        is_quorum(metrics, is_heard)
     }
+}
+
+fn is_quorum(metrics: &Metrics, counts: impl Fn(&MemberId) -> bool) -> bool {
+    let configs = metrics.membership_config.membership().get_joint_config();
+    configs.iter().all(|voters| membership::is_majority(voters, &counts))
 }
 
 /// Gives up the ballot of the member `id`, if it has one, by voting for nobody. Raft has no call for that.

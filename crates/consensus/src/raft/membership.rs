@@ -28,6 +28,12 @@ pub fn is_majority(voters: &BTreeSet<MemberId>, counts: impl Fn(&MemberId) -> bo
     voters.iter().filter(|id| counts(id)).count() > voters.len() / 2
 }
 
+/// The time since a member last answered the leader that has these `metrics`.
+pub fn silence(metrics: &Metrics, id: &MemberId) -> Duration {
+    let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
+    if *id == metrics.id { Duration::ZERO } else { answered.map_or(Duration::MAX, |at| at.into_inner().elapsed()) }
+}
+
 /// Whether this member has taken its place for good, at `address`, and any earlier member of its node has left.
 pub fn has_joined(metrics: &Metrics, nodes: &Nodes, address: &str) -> bool {
     let membership = metrics.committed_membership_config.membership();
@@ -77,10 +83,7 @@ pub fn next_change(
         return Some(ChangeMembers::SetNodes([claim].into()));
     }
 
-    let silence = |id: &MemberId| {
-        let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
-        if *id == metrics.id { Duration::ZERO } else { answered.map_or(Duration::MAX, |at| at.into_inner().elapsed()) }
-    };
+    let silence = |id: &MemberId| silence(metrics, id);
     let is_live = |id: &MemberId| {
         silence(id) < SILENT_AFTER && membership.get_node(id).is_some_and(|info| unheard(&info.name) < DEAF_AFTER)
     };

@@ -3,6 +3,7 @@
 mod abdication;
 pub mod leader;
 pub mod membership;
+pub mod progress;
 pub mod proposals;
 pub mod purging;
 mod recorder;

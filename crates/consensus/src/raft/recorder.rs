@@ -14,7 +14,7 @@ use ledger::{Command, RecordStep, State, Urgency, Voters};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use std::ops::{Range, RangeInclusive};
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -100,6 +100,7 @@ impl LocalNode {
                 if told.replace(error.clone()).as_ref() != Some(&error) {
                     tracing::warn!(%error, "cannot write or read the record");
                 }
+                member.fails_to_record.fetch_or(matches!(error, Error::Unreachable(_)), Ordering::Relaxed);
                 is_flawed |= Record::calls_for_new_start(&error);
                 // The archive's handle reports it if calls fail.
                 let problem = (!matches!(error, Error::Unreachable(_))).then(|| error.to_string());
@@ -113,6 +114,7 @@ impl LocalNode {
 impl Drop for Writer<'_> {
     fn drop(&mut self) {
         self.local.vitals.set_problem(PROBLEM_KEY, None);
+        self.member.fails_to_record.store(false, Ordering::Relaxed);
     }
 }
 
@@ -148,7 +150,7 @@ impl Writer<'_> {
             }
             // What is damaged there may be anyone's.
             None if last > known.number + state.record.cuts().take(1).count() as u64 => {
-                local.ended.fetch_max(generation.number, std::sync::atomic::Ordering::Relaxed);
+                local.ended.fetch_max(generation.number, Ordering::Relaxed);
                 return Err(Error::Lacks { number: last }.into());
             }
             _ => None,
@@ -203,6 +205,7 @@ impl Writer<'_> {
                 }
             };
             (*self.last.lock(), *self.is_mending.lock()) = (Some((position, header)), false);
+            self.member.fails_to_record.store(false, Ordering::Relaxed);
             // This process may have been frozen since the check above.
             self.local.check_owner().await?;
             self.commit(RecordStep::Recorded(end)).await?;

@@ -1,4 +1,6 @@
 //! Raft's messages between members. Each names one member of one generation, and any other refuses it.
+//!
+//! A member whose disk hangs sends none and takes none.
 
 use crate::messages::{BASE_TIMEOUT, timeout_for};
 use crate::node::{LocalMember, LocalNode, Raft};
@@ -15,10 +17,13 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::Instant};
 
-/// The wait for a vote or for entries to be taken, which comes only after a sync. Nothing else waits on it.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest wait for a member that shows that it is at work. One whose disk hangs says so much sooner.
+const SYNC_TIMEOUT: Duration = Duration::from_mins(2);
+
+/// How long a member may be silent that is asked for its vote. Nothing else waits on that call.
+const VOTE_SILENCE: Duration = Duration::from_secs(10);
 
 /// Sending entries of this size may keep a leader from answering promptly.
 const LARGE_BYTES: usize = 256 << 10;
@@ -74,7 +79,7 @@ impl Message for AppendEntriesRequest<Types> {
 
     async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
         if let bytes @ LARGE_BYTES.. = self.entries.iter().map(crate::storage::log::size).sum() {
-            to.doubts.lock().excused_until = Some(tokio::time::Instant::now() + timeout_for(bytes));
+            to.doubts.lock().excused_until = Some(Instant::now() + timeout_for(bytes));
         }
         let result = raft.append_entries(self).await.or(Err(Absent))?;
         // Heartbeats go on while a disk hangs, but entries do not.
@@ -208,7 +213,12 @@ fn route<M: Message>(local: Arc<LocalNode>, routes: &mut net::Routes) {
         let to = local.member().filter(|to| (to.id, to.generation) == (envelope.to, envelope.generation));
         async move {
             let to = to.ok_or(Absent)?;
-            envelope.message.deliver(&to, to.raft.get().ok_or(Absent)?, body).await
+            let raft = to.raft.get().ok_or(Absent)?;
+            tokio::select! {
+                biased;
+                () = to.log.disk().watchdog().until_hung() => Err(Absent),
+                reply = envelope.message.deliver(&to, raft, body) => reply,
+            }
         }
     });
 }
@@ -236,17 +246,26 @@ impl RaftNetworkFactory<Types> for Network {
 
 impl Link {
     fn from(&self) -> Result<Arc<LocalMember>, Unreachable<Types>> {
-        self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Absent))
+        let from = self.network.from.upgrade().filter(|from| !from.log.disk().watchdog().is_hung());
+        from.ok_or_else(|| Unreachable::new(&Absent))
+    }
+
+    /// Tells the leader how the sending of entries or of a snapshot has ended.
+    fn note_sent<T>(&self, reply: Result<T, Unreachable<Types>>) -> Result<T, Unreachable<Types>> {
+        if let Some(leading) = self.from()?.leader_state.lock().as_mut() {
+            leading.progress.note_sent(self.to, reply.is_ok(), Instant::now());
+        }
+        reply
     }
 
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        if let Some((seen, outline)) = self.send(Probe, &[], BASE_TIMEOUT).await?.zip(from.snapshot.outline())
+        if let Some((seen, outline)) = self.send(Probe).await?.zip(from.snapshot.outline())
             && let Some(requests) = from.replica.bridged(seen, outline.revision)
         {
-            let patience = SYNC_TIMEOUT + timeout_for(outline.bytes);
-            if let Some(response) = self.send(Rebuild { vote, outline, requests }, &[], patience).await? {
+            let patience = timeout_for(outline.bytes);
+            if let Some(response) = self.send_for_sync(Rebuild { vote, outline, requests }, &[], patience).await? {
                 return Ok(response);
             }
         }
@@ -255,7 +274,7 @@ impl Link {
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
             Ok(sealed) => {
                 tracing::info!(to = %self.listed.name, bytes = sealed.len(), "sending the ledger's whole state");
-                self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await
+                self.send_for_sync(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await
             }
             Err(error) => {
                 tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
@@ -267,20 +286,21 @@ impl Link {
         }
     }
 
-    async fn send<M: Message>(
+    /// For a short message that needs no disk.
+    async fn send<M: Message>(&self, message: M) -> Result<M::Reply, Unreachable<Types>> {
+        self.transfer(message, &[], &net::Transfer::default(), BASE_TIMEOUT).await
+    }
+
+    /// It waits past `patience` for a member that shows that it is at work. Entries that were sent again would have
+    /// newer ones with them, and so wait for another sync: on slow disks, none would ever be committed.
+    async fn send_for_sync<M: Message>(
         &self,
         message: M,
         body: &[Bytes],
         patience: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
-        self.transfer(message, body, &net::Transfer::default(), patience).await
-    }
-
-    /// It waits past `patience` for a member that shows that it is at work. Entries that were sent again would have
-    /// newer ones with them, and so wait for another sync: on slow disks, none would ever be committed.
-    async fn send_for_sync<M: Message>(&self, message: M, patience: Duration) -> Result<M::Reply, Unreachable<Types>> {
         let transfer = net::Transfer::default();
-        let mut reply = std::pin::pin!(self.transfer(message, &[], &transfer, patience + SYNC_TIMEOUT));
+        let mut reply = std::pin::pin!(self.transfer(message, body, &transfer, patience + SYNC_TIMEOUT));
         loop {
             let left = patience.saturating_sub(transfer.pulse.silence());
             match transfer.progress.unless_stalled(left, &mut reply).await {
@@ -316,22 +336,23 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Sent<AppendResult<Types>> {
         let patience = timeout_for(request.entries.iter().map(crate::storage::log::size).sum());
         let reply = match request.entries.is_empty() {
-            true => self.send(request, &[], patience).await,
-            false => self.send_for_sync(request, patience).await,
+            true => self.send(request).await,
+            false => self.note_sent(self.send_for_sync(request, &[], patience).await),
         };
         Ok(reply?.map_err(|Rejection(error)| error))
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.send(Poll { request, is_pre_vote: false }, &[], SYNC_TIMEOUT).await?)
+        Ok(self.send_for_sync(Poll { request, is_pre_vote: false }, &[], VOTE_SILENCE).await?)
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
         // Raft's election timeout is fixed. On slow disks each campaign would otherwise cut the last one short.
-        if self.from()?.log.awaits_election() {
+        let from = self.from()?;
+        if from.log.awaits_election() || *from.abstains_until.lock() > Some(Instant::now()) {
             return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
         }
-        Ok(self.send(Poll { request, is_pre_vote: true }, &[], BASE_TIMEOUT).await?)
+        Ok(self.send(Poll { request, is_pre_vote: true }).await?)
     }
 
     async fn transfer_leader(
@@ -339,7 +360,7 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        Ok(self.send(request, &[], BASE_TIMEOUT).await?)
+        Ok(self.send(request).await?)
     }
 
     async fn full_snapshot(
@@ -350,7 +371,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.send_snapshot(vote) => Ok(reply?),
+            reply = self.send_snapshot(vote) => Ok(self.note_sent(reply)?),
             closed = cancel => Err(closed.into()),
         }
     }

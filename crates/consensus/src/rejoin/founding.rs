@@ -11,7 +11,6 @@ use crate::storage::folder::Folder;
 use crate::storage::head_start::HeadStart;
 use crate::types::{Encoded, MemberId, MemberInfo, Membership, encode, new_member_id, seats};
 use ledger::{Command, Generation, NodeName, RecordStep, Revision, State, Voters, stored::Versioned};
-use net::on_disk::waiting;
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -108,6 +107,7 @@ impl LocalNode {
             surveyor.read_record(self, member).await;
             *member.fitness.lock() = self.fitness(folder, &surveyor);
             surveyor.ask_members(self, member).await;
+            surveyor.note_turns(self, member);
             // The wait for silent members was one for latecomers too.
             let has_waited =
                 ready_since.into_iter().chain(surveyor.assembled_since()).any(|since| since.elapsed() >= LATECOMERS);
@@ -127,6 +127,7 @@ impl LocalNode {
                         Ok(Some(founded)) => return Start::Founded(founded.into()),
                         failed => failed.err(),
                     };
+                    self.missed_turns.fetch_add(error.is_some().into(), Ordering::Relaxed);
                     *member.fitness.lock() = own.activity;
                     error.as_ref().map(cannot_start)
                 }
@@ -151,7 +152,7 @@ impl LocalNode {
     /// Joining uses up an operator's word, and survivors may not have noticed yet that their quorum is gone.
     async fn would_waste_trust(&self, folder: &Folder, surveyor: &Surveyor, member: &LocalMember) -> bool {
         let has_seat = surveyor.others.iter().any(|(other, _)| other.seats(member.id));
-        waiting(|| folder.is_trusted()) && !has_seat && !self.has_working_leader().await
+        folder.waiting(Folder::is_trusted) && !has_seat && !self.has_working_leader().await
     }
 
     /// The member that began the record has compared its log with those of the members that it gave a seat.
@@ -183,7 +184,7 @@ impl LocalNode {
             let is_elsewhere = own.peek().is_some() && own.all(|member| member.address != self.node.address);
             is_elsewhere && (1..header.generation.number).contains(&ran)
         };
-        if waiting(|| folder.is_trusted()) {
+        if folder.waiting(Folder::is_trusted) {
             Activity::Trusted
         } else if end.entry.as_ref().is_some_and(has_moved) {
             Activity::Unfit
@@ -272,7 +273,8 @@ impl LocalNode {
         if appended.is_none() {
             return Ok(None);
         }
-        let wait = if before == 0 { Duration::ZERO } else { self.give_notice(surveyor.last_header(), &present).await };
+        let wait =
+            if before == 0 { Duration::ZERO } else { self.give_notice(surveyor.last_header(), &present).await? };
         Ok(Some(Founded { state, membership, bridge: (follows, requests), not_before: Instant::now() + wait }))
     }
 

@@ -12,7 +12,6 @@ use crate::storage::machine::Machine;
 use crate::storage::read_errors::is_failed_read;
 use crate::types::{MemberId, new_member_id};
 use ledger::Generation;
-use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
@@ -90,7 +89,7 @@ impl LocalNode {
             sleep(REOPEN_INTERVAL).await;
             // Every start costs the others a term, and Raft would stop again at the same entries or snapshot.
             for _ in 0..LOOKS_FOR_ROOM {
-                if unwritten == 0 || waiting(|| folder.has_room(2 * unwritten + LOG_OVERHEAD_BYTES)) {
+                if unwritten == 0 || folder.waiting(|folder| folder.has_room(2 * unwritten + LOG_OVERHEAD_BYTES)) {
                     break;
                 }
                 sleep(REOPEN_INTERVAL).await;
@@ -124,7 +123,7 @@ impl LocalNode {
             Start::Join(generation) | Start::GiveWay(generation) => (*generation, false),
             Start::Founded(founded) => (founded.state.record.generation, true),
         };
-        waiting(|| folder.unmark_trusted())?;
+        folder.waiting(Folder::unmark_trusted)?;
         let head_start = Some(head_start).filter(|_| generation != member.generation && !is_founder);
         if generation != member.generation {
             let founded = self.replace_files(folder, start).await?;
@@ -155,17 +154,17 @@ impl LocalNode {
     async fn replace_files(&self, folder: &Folder, start: Start) -> io::Result<Option<Machine>> {
         if matches!(start, Start::GiveWay(_)) {
             // They may have the only copy of acknowledged changes.
-            let kept = waiting(|| folder.set_aside("discarded"))?;
+            let kept = folder.waiting(|folder| folder.set_aside("discarded"))?;
             tracing::warn!(kept = %kept.display(), "this node has given up its ledger for the one that was chosen");
             return Ok(None);
         }
-        waiting(|| folder.clear())?;
+        folder.waiting(Folder::clear)?;
         let Start::Founded(founded) = start else { return Ok(None) };
         let Founded { state, membership, bridge, not_before } = *founded;
         tracing::info!(generation = state.record.generation.number, "this node has founded a generation of the ledger");
         self.replica.bridge(bridge, state.revision);
-        let (dir, replica) = (folder.data(), self.replica.clone());
-        let machine = spawn_blocking(move || Machine::found(&dir, state, membership, replica)).await??;
+        let (folder, replica) = (folder.clone(), self.replica.clone());
+        let machine = spawn_blocking(move || Machine::found(&folder, state, membership, replica)).await??;
         sleep_until(not_before).await;
         Ok(Some(machine))
     }
@@ -181,6 +180,7 @@ impl LocalNode {
             tracing::debug!(id = member.id, "this node's ledger member has joined");
             self.vitals.set_problem(PROBLEM_KEY, None);
             self.has_joined.store(true, Ordering::Relaxed);
+            self.missed_turns.store(0, Ordering::Relaxed);
         }
         std::future::pending().await
     }
@@ -195,6 +195,7 @@ impl LocalNode {
             }
             surveyor.read_record(self, member).await;
             surveyor.ask_members(self, member).await;
+            surveyor.note_turns(self, member);
             if member.is_left_out() && surveyor.decide(&self.standing(member), false) != Decision::Stay {
                 break;
             }
@@ -216,13 +217,13 @@ impl LocalNode {
         let (log, machine) = match self.read_files(folder, founded).await {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
-                return waiting(|| folder.set_aside("damaged")).and(Err(error));
+                return folder.waiting(|folder| folder.set_aside("damaged")).and(Err(error));
             }
             opened => opened?,
         };
         // Its vote is saved as not yet won, or Raft would first sit out that leader's lease, which no read here relies on.
         log.amend(|header| (header.id, header.vote.committed) = (id, false)).await?;
-        waiting(|| folder.unmark_founder())?;
+        folder.waiting(Folder::unmark_founder)?;
         Ok((Arc::new(LocalMember::new(log, &machine, generation.unwrap_or(machine.generation()))), machine))
     }
 }

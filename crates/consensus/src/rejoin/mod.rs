@@ -6,5 +6,6 @@ mod member;
 mod notice;
 mod patience;
 mod survey;
+mod turns;
 mod unreadable;
 mod upgrade;

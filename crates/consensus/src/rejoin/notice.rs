@@ -6,28 +6,25 @@
 use crate::node::LocalNode;
 use crate::node::watch::VOUCHES_FOR;
 use crate::record::Header;
-use crate::rejoin::founding::SURVEY_INTERVAL;
 use crate::rule::{Standing, is_vouched_for};
 use crate::types::MemberInfo;
-use archive::Archive;
+use archive::{Archive, Error};
 use std::{net::SocketAddr, time::Duration};
 
 /// The members that take part in a founding, each with its `name@address`.
 type Present = [(Standing, String)];
 
 impl LocalNode {
-    /// Gives the wait of a founder whose entry has followed `last`.
-    pub async fn give_notice(&self, last: Option<&Header>, present: &Present) -> Duration {
-        loop {
-            match self.may_have_rivals(last.cloned(), present).await {
-                Ok(false) => return VOUCHES_FOR,
-                Ok(true) if self.record.0.archive().begin_roll_call().await.is_ok() => {
-                    tracing::warn!("the voters have moved, so the ledger waits until any old processes have noticed");
-                    return Archive::ROLL_CALL_TIME;
-                }
-                _ => tokio::time::sleep(SURVEY_INTERVAL).await,
-            }
-        }
+    /// Gives the wait of a founder whose entry has followed `last`. If it fails, nobody ever runs that generation.
+    pub async fn give_notice(&self, last: Option<&Header>, present: &Present) -> archive::Result<Duration> {
+        match self.may_have_rivals(last.cloned(), present).await {
+            Ok(false) => return Ok(VOUCHES_FOR),
+            // An entry that is never served may hide a rival.
+            Ok(true) | Err(Error::Unreadable { .. }) => self.record.0.archive().begin_roll_call().await?,
+            Err(error) => return Err(error),
+        };
+        tracing::warn!("the voters have moved, so the ledger waits until any old processes have noticed");
+        Ok(Archive::ROLL_CALL_TIME)
     }
 
     async fn may_have_rivals(&self, mut entry: Option<Header>, present: &Present) -> archive::Result<bool> {

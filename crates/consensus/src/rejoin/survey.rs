@@ -2,8 +2,10 @@
 
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode};
+use crate::raft::leader::SYNCS_TO_ELECT;
 use crate::record::{End, Header};
 use crate::rejoin::patience::Patience;
+use crate::rejoin::turns::Turns;
 use crate::rule::{Activity, Decision, Obstacle, Reading, Standing, Survey};
 use crate::types::{MemberId, MemberInfo, seats};
 use futures::future::{OptionFuture, join_all};
@@ -50,7 +52,9 @@ pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
         local.ended.fetch_max(ended, Ordering::Relaxed);
         local.callers.lock().insert(caller.name.clone(), caller);
         let answer = |member: Arc<LocalMember>| (local.standing(&member), member.listed());
-        std::future::ready(local.alarm.check().map(|()| local.member().map(answer)))
+        std::future::ready(
+            local.alarm.check().map(|()| local.member().filter(|_| !local.watchdog.is_hung()).map(answer)),
+        )
     });
 }
 
@@ -65,6 +69,7 @@ pub struct Surveyor {
     pub others: Vec<(Standing, String)>,
     /// When each member first answered.
     met: BTreeMap<MemberId, Instant>,
+    turns: Turns,
     pub record: Option<archive::Result<(End, Reading)>>,
 }
 
@@ -91,6 +96,7 @@ impl LocalNode {
             follows: Vec::from_iter(record.follows.iter().copied().filter(|_| record.generation == member.generation)),
             ended: self.ended.load(Ordering::Relaxed),
             activity,
+            missed_turns: self.missed_turns.load(Ordering::Relaxed),
         }
     }
 
@@ -188,12 +194,21 @@ impl Surveyor {
         Some(&self.record.as_ref()?.as_ref().ok()?.0.entry.as_ref()?.header)
     }
 
+    /// Follows each whole survey. A turn outlasts the awaited member's own wait for silent ones, and an election.
+    pub fn note_turns(&mut self, local: &LocalNode, member: &LocalMember) {
+        let awaited = self.with_survey(&local.standing(member), true, |survey| survey.awaited());
+        let length = 2 * self.patience.lock().limit(&local.node.callee()) + SYNCS_TO_ELECT * local.watchdog.sync_time();
+        self.turns.note(awaited, length, Instant::now());
+    }
+
     pub fn decide(&self, own: &Standing, has_waited: bool) -> Decision {
         self.with_survey(own, has_waited, |survey| survey.decide())
     }
 
     fn with_survey<T>(&self, own: &Standing, has_waited: bool, judge: impl Fn(Survey) -> T) -> T {
-        let others = Vec::from_iter(self.others.iter().map(|(standing, _)| standing.clone()));
+        let judged =
+            |it: &Standing| Standing { missed_turns: it.missed_turns + self.turns.missed_by(it.id), ..it.clone() };
+        let others = Vec::from_iter(self.others.iter().map(|(standing, _)| judged(standing)));
         let record = self.record.iter().flatten().next().map(|(_, reading)| reading);
         judge(Survey { own, others: &others, record, has_waited })
     }

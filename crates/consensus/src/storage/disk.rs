@@ -2,6 +2,7 @@
 
 use crate::storage::folder::{LOG_FILE, damage, seal, unseal};
 use crate::storage::log_file::LogFile;
+use crate::storage::watchdog::Watchdog;
 use crate::types::{Entry, LogId, MemberId, Vote};
 use ledger::NodeName;
 use parking_lot::Mutex;
@@ -18,6 +19,10 @@ const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 
 /// The log is read once, at start, so redb needs to cache only the pages being written.
 const CACHE_BYTES: usize = 8 << 20;
+
+/// About how many syncs it takes to open the log, and to commit to it when its file grows.
+const SYNCS_TO_OPEN: u32 = 8;
+const SYNCS_TO_COMMIT: u32 = 2;
 
 /// Everything that a member must remember besides its entries. That of 0.4.0 or earlier has more at its end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +55,7 @@ pub struct Disk {
 
 #[derive(Default)]
 struct Status {
+    watchdog: Arc<Watchdog>,
     failure: SetOnce<io::Error>,
     unwritten_bytes: Mutex<usize>,
     syncing_since: Mutex<Option<Instant>>,
@@ -58,15 +64,20 @@ struct Status {
 
 impl Disk {
     /// Returns what was stored too. Damage is an error of the kind `InvalidData`.
-    pub fn open(dir: &Path) -> io::Result<(Self, Stored)> {
-        net::durable::create_dir(dir)?;
-        let database = open_database(LogFile::open(&dir.join(LOG_FILE))?).map_err(to_io)?;
-        net::durable::sync_dir(dir)?;
-        commit(&database, &[]).map_err(to_io)?;
-        let stored = read(&database).map_err(to_io)?;
+    pub fn open(dir: &Path, watchdog: Arc<Watchdog>) -> io::Result<(Self, Stored)> {
+        let path = dir.join(LOG_FILE);
+        let bytes = watchdog.during(0, 0, || path.metadata().map_or(0, |it| it.len() as usize));
+        let (database, stored) = watchdog.during(SYNCS_TO_OPEN, bytes, || {
+            net::durable::create_dir(dir)?;
+            let database = open_database(LogFile::open(&path, watchdog.clone())?).map_err(to_io)?;
+            net::durable::sync_dir(dir)?;
+            commit(&database, &[]).map_err(to_io)?;
+            let stored = read(&database).map_err(to_io)?;
+            io::Result::Ok((database, stored))
+        })?;
 
         let (queue, queued) = mpsc::channel();
-        let status = Arc::<Status>::default();
+        let status = Arc::new(Status { watchdog, ..Status::default() });
         let disk = Self { queue, status: status.clone() };
         net::supervisor::vital_thread("ledger-log", move || keep_writing(database, queued, &status))?;
         Ok((disk, stored))
@@ -99,6 +110,10 @@ impl Disk {
         self.status.closed.clone()
     }
 
+    pub fn watchdog(&self) -> &Watchdog {
+        &self.status.watchdog
+    }
+
     /// How long the write in progress has taken so far.
     pub fn stall(&self) -> Duration {
         self.status.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
@@ -106,16 +121,15 @@ impl Disk {
 }
 
 fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
-    let Status { failure, unwritten_bytes, syncing_since, closed } = status;
+    let Status { watchdog, failure, unwritten_bytes, syncing_since, closed } = status;
     while let Ok(first) = queued.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
+        let bytes = appended(&writes).map(crate::storage::log::size).sum();
         *syncing_since.lock() = Some(Instant::now());
         if failure.get().is_none()
-            && let Err(error) = commit(&database, &writes)
+            && let Err(error) = watchdog.during(SYNCS_TO_COMMIT, bytes, || commit(&database, &writes))
         {
-            let entries =
-                writes.iter().flatten().flat_map(|write| if let Write::Append(it) = write { &it[..] } else { &[] });
-            *unwritten_bytes.lock() = entries.map(|entry| seal(entry).len()).sum();
+            *unwritten_bytes.lock() = appended(&writes).map(|entry| seal(entry).len()).sum();
             failure.set(to_io(error)).ok();
         }
         *syncing_since.lock() = None;
@@ -131,6 +145,10 @@ fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     Ok(builder.create_with_backend(file)?)
+}
+
+fn appended(writes: &[Vec<Write>]) -> impl Iterator<Item = &Entry> {
+    writes.iter().flatten().flat_map(|write| if let Write::Append(it) = write { &it[..] } else { &[] })
 }
 
 fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error> {

@@ -1,10 +1,11 @@
 //! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
 
+use crate::storage::watchdog::Watchdog;
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fs, io, sync::Arc};
 
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
 const FORMAT_VERSION: &str = "5";
@@ -69,13 +70,17 @@ pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
 }
 
 #[derive(Clone)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    dir: PathBuf,
+    watchdog: Arc<Watchdog>,
+}
 
 impl Folder {
     pub fn open(dir: &Path) -> Result<Self, StartError> {
         let failed = |cause| StartError::Io { dir: dir.into(), cause };
         durable::create_dir(dir).map_err(failed)?;
-        let (folder, mark) = (Self(dir.into()), format!("{FORMAT_PREFIX}{FORMAT_VERSION}"));
+        let (folder, mark) =
+            (Self { dir: dir.into(), watchdog: Arc::default() }, format!("{FORMAT_PREFIX}{FORMAT_VERSION}"));
         for entry in fs::read_dir(dir).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
@@ -99,13 +104,22 @@ impl Folder {
         if holds_ledger(dir) { Self::open(dir) } else { Err(StartError::Empty { dir: dir.into() }) }
     }
 
+    pub fn watchdog(&self) -> Arc<Watchdog> {
+        self.watchdog.clone()
+    }
+
+    /// For a short step of a task that has nothing else to do meanwhile.
+    pub fn waiting<T>(&self, step: impl FnOnce(&Self) -> T) -> T {
+        net::on_disk::waiting(|| self.watchdog.during(2, 0, || step(self)))
+    }
+
     /// Where the log and the snapshot are.
     pub fn data(&self) -> PathBuf {
-        self.0.join(DATA)
+        self.dir.join(DATA)
     }
 
     pub fn is_founder(&self) -> bool {
-        self.0.join(FOUNDER).exists()
+        self.dir.join(FOUNDER).exists()
     }
 
     pub fn unmark_founder(&self) -> io::Result<()> {
@@ -113,7 +127,7 @@ impl Folder {
     }
 
     pub fn is_trusted(&self) -> bool {
-        self.0.join(TRUSTED).exists()
+        self.dir.join(TRUSTED).exists()
     }
 
     pub fn unmark_trusted(&self) -> io::Result<()> {
@@ -122,22 +136,22 @@ impl Folder {
 
     /// It tries, since a quota does not show in the free space.
     pub fn has_room(&self, bytes: usize) -> bool {
-        let path = self.0.join(PROBE);
+        let path = self.dir.join(PROBE);
         let written = fs::File::create(&path).and_then(|file| file.write_all_at(&vec![0; bytes], 0));
         fs::remove_file(path).and(written).is_ok()
     }
 
     /// Leaves the folder as good as empty, and keeps its files under the name that is returned.
     pub fn set_aside(&self, why: &str) -> io::Result<PathBuf> {
-        let mut names = (1..).map(|nth: u64| self.0.join(format!("{DATA}.{why}.{nth}")));
+        let mut names = (1..).map(|nth: u64| self.dir.join(format!("{DATA}.{why}.{nth}")));
         let name = names.find(|name| !name.exists()).expect("there is no end of names");
         fs::rename(self.data(), &name)?;
-        durable::sync_dir(&self.0).map(|()| name)
+        durable::sync_dir(&self.dir).map(|()| name)
     }
 
     /// Removes the log and the snapshot in one step, once the record has all that counts of them.
     pub fn clear(&self) -> io::Result<()> {
-        let superseded = self.0.join(SUPERSEDED);
+        let superseded = self.dir.join(SUPERSEDED);
         if superseded.try_exists()? {
             fs::remove_dir_all(&superseded)?;
         }
@@ -147,13 +161,13 @@ impl Folder {
     }
 
     fn mark(&self, name: &str) -> Result<(), StartError> {
-        durable::write(&self.0.join(name), &[]).map_err(|cause| StartError::Io { dir: self.0.clone(), cause })
+        durable::write(&self.dir.join(name), &[]).map_err(|cause| StartError::Io { dir: self.dir.clone(), cause })
     }
 
     fn unmark(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.0.join(name)) {
+        match fs::remove_file(self.dir.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| durable::sync_dir(&self.0)),
+            removed => removed.and_then(|()| durable::sync_dir(&self.dir)),
         }
     }
 }

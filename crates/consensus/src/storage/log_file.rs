@@ -1,20 +1,21 @@
 //! The file under the log's database, on which a failed sync or read is told apart from a failed write.
 
 use crate::storage::read_errors::failed_read;
+use crate::storage::watchdog::Watchdog;
 use net::durable;
 use redb::{BackendError, StorageBackend, backends::FileBackend};
-use std::{fs::File, io, ops::Bound, path::Path};
+use std::{fs::File, io, ops::Bound, path::Path, sync::Arc, time::Instant};
 
 #[derive(Debug)]
-pub struct LogFile(FileBackend);
+pub struct LogFile(FileBackend, Arc<Watchdog>);
 
 impl LogFile {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, watchdog: Arc<Watchdog>) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         // Pages whose sync failed in an earlier process stay in the cache, marked as written.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-        Ok(Self(FileBackend::new(file)))
+        Ok(Self(FileBackend::new(file), watchdog))
     }
 }
 
@@ -29,7 +30,10 @@ macro_rules! delegate {
 
 impl StorageBackend for LogFile {
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.0.sync_data().map_err(|error| durable::failed_sync(error.into()).into())
+        let began = Instant::now();
+        self.0.sync_data().map_err(|error| durable::failed_sync(error.into()))?;
+        self.1.note_sync(began.elapsed());
+        Ok(())
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {

@@ -1,8 +1,9 @@
 //! Raft's state machine: the ledger's state, and its snapshot on disk.
 
 use crate::replica::{self, Replica};
-use crate::storage::folder::{checked, seal};
+use crate::storage::folder::{Folder, checked, seal};
 use crate::storage::read_errors::failed_read;
+use crate::storage::watchdog::Watchdog;
 use crate::types::{AppliedState, Encoded, LogId, Membership, SnapshotMeta, Types, Vote};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -12,7 +13,7 @@ use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, StoredMembership};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{fs, io, sync::Arc, time::Instant};
 use tokio::task::spawn_blocking;
 
@@ -55,6 +56,7 @@ impl Outline {
 /// The newest snapshot.
 pub struct SnapshotFile {
     path: PathBuf,
+    watchdog: Arc<Watchdog>,
     /// On a founder.
     first: Option<Outline>,
     meta: Mutex<SnapshotMeta>,
@@ -63,8 +65,13 @@ pub struct SnapshotFile {
 }
 
 impl SnapshotFile {
-    fn new(dir: &Path, first: Option<Outline>) -> Self {
-        Self { path: dir.join(FILE), first, meta: Mutex::default(), unsaved: Mutex::default() }
+    fn new(folder: &Folder, first: Option<Outline>) -> Self {
+        let (path, watchdog) = (folder.data().join(FILE), folder.watchdog());
+        Self { path, watchdog, first, meta: Mutex::default(), unsaved: Mutex::default() }
+    }
+
+    fn write(&self, sealed: &[u8]) -> io::Result<()> {
+        self.watchdog.during(2, sealed.len(), || net::durable::write(&self.path, sealed))
     }
 
     pub fn meta(&self) -> SnapshotMeta {
@@ -80,7 +87,7 @@ impl SnapshotFile {
     fn save(&self, meta: &SnapshotMeta, sealed: &Bytes) -> io::Result<()> {
         let mut unsaved = self.unsaved.lock();
         if meta.last_log_id > self.meta().last_log_id {
-            net::durable::write(&self.path, sealed).inspect_err(|_| *unsaved = Some((meta.clone(), sealed.clone())))?;
+            self.write(sealed).inspect_err(|_| *unsaved = Some((meta.clone(), sealed.clone())))?;
             *self.meta.lock() = meta.clone();
         }
         Ok(())
@@ -112,24 +119,25 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Loads the snapshot in `dir`, if there is one.
-    pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
-        let snapshot = SnapshotFile::new(dir, None);
+    /// Loads the snapshot in `folder`, if there is one.
+    pub fn open(folder: &Folder, replica: Arc<Replica>) -> io::Result<Self> {
+        let snapshot = SnapshotFile::new(folder, None);
         let (applied, state) =
             if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
         Ok(Self::new(applied, state, snapshot, replica))
     }
 
     /// Writes the snapshot from which a generation starts. Its log begins after that, so every other member needs it.
-    pub fn found(dir: &Path, state: State, membership: Membership, replica: Arc<Replica>) -> io::Result<Self> {
+    pub fn found(folder: &Folder, state: State, membership: Membership, replica: Arc<Replica>) -> io::Result<Self> {
         let last_log_id = Some(LogId::new(Vote::new(0, 0).leader_id, 1));
         let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
         let (revision, state) = (state.revision, Versioned::from(state));
         let sealed = seal(&(&meta, &state));
-        net::durable::write(&dir.join(FILE), &sealed)?;
         let checksum = *sealed.last_chunk().expect("it is sealed");
         let outline = Outline { meta: meta.clone(), revision, bytes: sealed.len(), checksum };
-        Ok(Self::new(meta, state, SnapshotFile::new(dir, Some(outline)), replica))
+        let snapshot = SnapshotFile::new(folder, Some(outline));
+        snapshot.write(&sealed)?;
+        Ok(Self::new(meta, state, snapshot, replica))
     }
 
     fn new(applied: SnapshotMeta, state: Versioned, snapshot: SnapshotFile, replica: Arc<Replica>) -> Self {

@@ -8,3 +8,4 @@ mod log_file;
 pub mod machine;
 pub mod read_errors;
 pub mod recovery;
+pub mod watchdog;

@@ -33,10 +33,12 @@ fn read(
     replica: Arc<Replica>,
     founded: Option<Machine>,
 ) -> io::Result<(Log, Machine)> {
-    let dir = folder.data();
     let (stored, machine) = std::thread::scope(|scope| {
-        let decoding = scope.spawn(|| founded.map_or_else(|| Machine::open(&dir, replica.clone()), Ok));
-        (Disk::open(&dir), decoding.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        let decoding = scope.spawn(|| founded.map_or_else(|| Machine::open(folder, replica.clone()), Ok));
+        (
+            Disk::open(&folder.data(), folder.watchdog()),
+            decoding.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        )
     });
     let ((disk, Stored { header, mut entries }), machine) = (stored?, machine?);
     machine.publish();

@@ -1,5 +1,6 @@
 //! Single links that are cut. Each node has an authority of its own, and reaches only the nodes whose authorities it trusts.
 
+use crate::replication::import_of;
 use crate::rig::{Cluster, eventually};
 use archive::Fault;
 use ledger::Ledger;
@@ -75,14 +76,27 @@ fn a_leader_that_alone_cannot_reach_the_archive_hands_over() {
 }
 
 #[test]
-fn known_issue_a_leader_that_is_cut_from_a_distant_archive_stays() {
+fn a_leader_that_is_cut_from_a_distant_archive_hands_over() {
     let cluster = Cluster::running(3);
     (0..3).for_each(|n| cluster.await_own_vote(n));
-    // A starved machine may cause an election, and then the next leader is tried.
-    eventually("a leader that records nothing and stays", || {
-        let leader = cluster.leader();
-        let fault = |n| if n == leader { Fault::Gone } else { Fault::Slow(Duration::from_millis(600)) };
-        (0..3).for_each(|n| cluster.archive_of(n).set(fault(n)));
-        (cluster.try_write(leader).is_none() && cluster.leader() == leader).then_some(())
+    let leader = cluster.leader();
+    let fault = |n| if n == leader { Fault::Gone } else { Fault::Slow(Duration::from_millis(600)) };
+    (0..3).for_each(|n| cluster.archive_of(n).set(fault(n)));
+    cluster.assert_holds(leader, &[cluster.write(leader)]);
+}
+
+#[test]
+fn a_leader_whose_short_requests_alone_reach_the_archive_hands_over() {
+    let cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let leader = cluster.leader();
+    let (node, archive) = (cluster.node(leader), cluster.node(leader).archive.clone());
+    cluster.archive_of(leader).set(Fault::Narrow(1));
+    node.runtime.spawn(async move {
+        while archive.put("short", "".into()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     });
+    node.block_on(node.ledger.submit(import_of(10_000))).ok();
+    cluster.assert_holds(leader, &[cluster.write(leader)]);
 }

@@ -149,3 +149,13 @@ fn mirrors_leave_a_member_that_hears_its_leader_and_is_behind() {
     // Nobody reads through them.
     mirrors.iter().for_each(|&n| eventually("each mirror to have it", || has_import(&cluster, n)));
 }
+
+#[test]
+fn a_leader_whose_short_messages_alone_arrive_gives_way() {
+    let (cluster, _relays, links) = narrow(3);
+    let leader = cluster.leader();
+    links.iter().for_each(|link| link.is_choked.store(true, Ordering::Relaxed));
+    cluster.node(leader).block_on(cluster.node(leader).ledger.submit(import_of(10_000))).ok();
+    let other = (leader + 1) % 3;
+    cluster.assert_holds(other, &[cluster.write(other)]);
+}

@@ -20,6 +20,8 @@ const FIRST_MARK: u64 = 7_000_000_000_000;
 pub struct Running {
     pub ledger: Arc<Consensus>,
     pub runtime: Runtime,
+    /// The handle that its ledger uses.
+    pub archive: archive::Archive,
     server: Option<net::Server>,
 }
 
@@ -167,6 +169,15 @@ impl Cluster {
     }
 
     pub fn start(&mut self, n: usize) {
+        self.start_calling_with(n, &self.credentials.clone());
+    }
+
+    /// Starts a node that can be called and cannot call.
+    pub fn start_mute(&mut self, n: usize) {
+        self.start_calling_with(n, &Authority::generate().unwrap().issue("test", &[]).unwrap());
+    }
+
+    fn start_calling_with(&mut self, n: usize, credentials: &net::Credentials) {
         let node = self.nodes[n].info.clone();
         std::fs::create_dir_all(self.dir(n)).unwrap();
         let runtime =
@@ -176,10 +187,11 @@ impl Cluster {
         let listener = socket(&self.nodes[n].reservation.local_addr().unwrap().to_string()).listen(1024).unwrap();
         let mut routes = net::Routes::of(node.name.as_str());
         let (archive, cluster) = (self.archive_of(n).archive(), self.id.clone());
-        let config = Config { dir: self.dir(n), archive, cluster, node, founders: self.founders.clone() };
-        let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
+        let config =
+            Config { dir: self.dir(n), archive: archive.clone(), cluster, node, founders: self.founders.clone() };
+        let ledger = consensus::start(config, net::Peers::new(credentials).unwrap(), &mut routes).unwrap();
         let server = Some(routes.serve(listener, &self.credentials).unwrap());
-        self.nodes[n].running = Some(Running { ledger, runtime, server });
+        self.nodes[n].running = Some(Running { ledger, runtime, archive, server });
     }
 
     pub fn start_all(&mut self, nodes: impl IntoIterator<Item = usize>) {

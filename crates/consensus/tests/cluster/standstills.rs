@@ -1,5 +1,7 @@
-//! Cases in which the rule for founding has sound members wait for ever.
+//! Members that answer and get nothing done, for which the sound ones must not wait.
 
+use crate::rig::Cluster;
+use archive::Fault;
 use consensus::rule::{Activity, Decision, Head, Obstacle, Reading, Standing, Survey, names};
 use ledger::{Generation, NodeName};
 
@@ -21,6 +23,7 @@ fn member(n: u64, voters: u64, activity: Activity, last: u64) -> Standing {
         follows: Vec::new(),
         ended: 0,
         activity,
+        missed_turns: 0,
     }
 }
 
@@ -34,34 +37,68 @@ fn decision(members: &[Standing], nth: usize) -> Decision {
     Survey { own, others: &others, record: Some(&record), has_waited: true }.decide()
 }
 
-/// The restarted member gets its seat only by a commit, which needs the log that stands still.
-#[test]
-fn known_issue_a_voter_whose_log_stands_still_counts_towards_a_quorum() {
-    let [leader, restarted, hung] =
-        [member(1, 3, Activity::Led, 5000), member(2, 3, Activity::Waiting, 5000), member(3, 3, Activity::Led, 10)];
-    let members = [leader, restarted, hung];
-    assert_eq!([0, 1].map(|nth| decision(&members, nth)), [Decision::Stay, Decision::Join(FIRST)]);
-    assert_eq!(decision(&members[..2], 0), Decision::Leave, "a dead voter would hold up nobody");
+/// All three voters start again, and the one with the best log in the way that `start_best` has it.
+fn assert_the_others_start(start_best: impl FnOnce(&mut Cluster, usize)) {
+    let mut cluster = Cluster::running(3);
+    let mark = cluster.write(0);
+    let best = cluster.stop_with_a_tail();
+    start_best(&mut cluster, best);
+    cluster.await_problem(best, "waiting for");
+    let others = [1, 2].map(|nth| (best + nth) % 3);
+    cluster.start_all(others);
+    cluster.assert_holds(others[0], &[mark, cluster.write(others[1])]);
 }
 
 #[test]
-fn known_issue_all_wait_for_the_best_log_though_its_voter_cannot_found() {
-    let members = Vec::from_iter((1..=5).map(|n| member(n, 5, Activity::Waiting, 10 + n)));
-    // The last answers the others, and cannot call them.
-    assert!(matches!(decision(&members[4..], 0), Decision::Wait(Obstacle::Voters(_))));
-    (0..4).for_each(|nth| assert_eq!(decision(&members, nth), Decision::Wait(Obstacle::Others)));
-    assert!(matches!(decision(&members[..4], 3), Decision::Found(_)), "a dead voter would hold up nobody");
+fn the_others_start_if_the_best_log_is_with_a_voter_that_cannot_write_the_archive() {
+    assert_the_others_start(|cluster, best| {
+        cluster.archive_of(best).set(Fault::Full);
+        cluster.start(best);
+    });
 }
 
 #[test]
-fn known_issue_a_standby_with_the_only_folder_founds_no_cluster() {
-    let with_the_folder_at = |holder| {
-        Vec::from_iter((1..=6).map(|n| {
-            let (generation, it) = (Generation { number: 0, id: 0 }, member(n, 5, Activity::Waiting, 0));
-            let (last, seats) = if n == holder { (Some((0, 0, 0)), it.seats.clone()) } else { (None, Vec::new()) };
-            Standing { generation, last, seats, remembered: 0, ..it }
-        }))
+fn the_others_start_if_the_best_log_is_with_a_voter_that_cannot_call_them() {
+    assert_the_others_start(Cluster::start_mute);
+}
+
+#[test]
+fn the_best_log_is_passed_over_only_while_a_majority_is_left_without_it() {
+    let founder = |missed: [u32; 5]| {
+        let waiting = |(n, missed_turns)| Standing { missed_turns, ..member(n, 5, Activity::Waiting, 10 + n) };
+        let members = Vec::from_iter((1..).zip(missed).map(waiting));
+        Vec::from_iter((0..5).filter(|&nth| matches!(decision(&members, nth), Decision::Found(_))))
     };
-    (0..6).for_each(|nth| assert_eq!(decision(&with_the_folder_at(6), nth), Decision::Wait(Obstacle::Others)));
-    assert!(matches!(decision(&with_the_folder_at(1), 0), Decision::Found(_)));
+    let missed = [[0, 0, 0, 0, 0], [0, 0, 0, 0, 1], [0, 0, 0, 1, 1], [0, 0, 1, 1, 1], [0, 0, 1, 1, 2]];
+    assert_eq!(missed.map(founder), [[4], [3], [2], [4], [3]]);
+}
+
+#[test]
+fn an_operators_word_passes_over_no_voter_that_answers() {
+    let best = Standing { missed_turns: 5, ..member(2, 3, Activity::Waiting, 20) };
+    let members = [Standing { activity: Activity::Trusted, ..member(1, 3, Activity::Waiting, 10) }, best];
+    assert_eq!(decision(&members, 0), Decision::Wait(Obstacle::Others));
+}
+
+/// Node `n` of a cluster that has no record yet. With no `last` entry, its folder is empty.
+fn before_the_record(n: u64, voters: u64, last: Option<u64>) -> Standing {
+    let it = member(n, voters, Activity::Waiting, 0);
+    let (generation, seats) = (Generation { number: 0, id: 0 }, last.map_or(Vec::new(), |_| it.seats.clone()));
+    Standing { generation, last: last.map(|index| (0, 0, index)), seats, remembered: 0, ..it }
+}
+
+#[test]
+fn new_folders_never_pass_over_the_log_of_a_release_that_had_no_record() {
+    let old = Standing { missed_turns: 5, ..before_the_record(3, 3, Some(900)) };
+    let members = [before_the_record(1, 3, Some(0)), before_the_record(2, 3, Some(0)), old];
+    (0..2).for_each(|nth| assert_eq!(decision(&members, nth), Decision::Wait(Obstacle::Others)));
+}
+
+#[test]
+fn a_standby_founds_a_new_cluster_if_it_alone_has_its_folder() {
+    let founders = |holders: &[u64]| {
+        let members = Vec::from_iter((1..=6).map(|n| before_the_record(n, 5, holders.contains(&n).then_some(0))));
+        Vec::from_iter((1..=6).filter(|&n| matches!(decision(&members, n - 1), Decision::Found(_))))
+    };
+    assert_eq!([founders(&[6]), founders(&[1, 6])], [[6], [1]]);
 }

@@ -2,7 +2,7 @@
 
 mod world;
 
-use consensus::rule::is_vouched_for;
+use consensus::rule::{Standing, is_vouched_for};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use std::collections::BTreeSet;
 use world::{Entry, Process, Set, World, has_name, members, subsets, voters};
@@ -13,6 +13,7 @@ const NO_STALE_READ: &str = "no read is confirmed without every acknowledged cha
 const NO_CONFLICT: &str = "no conflict is raised";
 const NOTHING_FORGOTTEN: &str = "no member gives up a change that it has shown";
 const RESTARTS: &str = "any majority of the voters comes to a quorum";
+const IDLER: &str = "it does so beside a member that answers and does nothing";
 
 /// What may happen, and how often.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -41,6 +42,8 @@ struct Cluster {
     generations: u8,
     /// Whether each restart may be on an empty disk, or on any log that any member ever had.
     has_images: bool,
+    /// Whether a survey may hold a missed turn against any members, rightly or not.
+    has_missed_turns: bool,
     /// Whether a bare majority may vouch, in place of the rule's.
     trusts_bare_majority: bool,
     checked: &'static [&'static str],
@@ -134,6 +137,11 @@ impl Cluster {
                 for (standings, record) in [(&led, Some(&reading)), (&leaderless, Some(&reading)), (&led, None)] {
                     outcomes.extend(world.after_survey(own, heard, standings, record));
                 }
+                for blamed in subsets(heard | 1 << own).skip(1).filter(|_| self.has_missed_turns) {
+                    let mut standings = leaderless.clone();
+                    members(blamed).for_each(|nth| standings[nth].missed_turns = 1);
+                    outcomes.extend(world.after_survey(own, heard, &standings, Some(&reading)));
+                }
             }
         }
         let running = |world: &World| world.processes.iter().filter(|it| it.is_running).count();
@@ -155,15 +163,35 @@ impl Cluster {
 }
 
 /// Whether the processes of `up` come to a quorum of the record's last generation, if each hears all the others.
-fn comes_to_quorum(mut world: World, up: Set) -> bool {
+///
+/// They also hear the `idlers`. Those vote if they run, and neither survey nor lead.
+fn comes_to_quorum(mut world: World, up: Set, idlers: Set) -> bool {
+    // By the process that has waited, and the one that it has waited for.
+    let mut missed = vec![vec![0; world.processes.len()]; world.processes.len()];
     for _ in 0..8 * up.count_ones() {
-        if world.head().is_some_and(|head| world.quorum(head.generation, up).is_some()) {
+        let is_led = |generation| {
+            let quorum = world.quorum(generation, up | idlers);
+            quorum.is_some_and(|(log, seated)| members(seated & up).any(|nth| world.processes[nth].log == log))
+        };
+        if world.head().is_some_and(|head| is_led(head.generation)) {
             return true;
         }
-        let standings = world.standings(|generation| world.quorum(generation, up).is_some());
-        let step = |own| world.after_survey(own, up & !(1 << own), &standings, Some(&world.reading(own)));
-        let Some(next) = members(up).find_map(step) else { return false };
-        world = next;
+        let standings = world.standings(is_led);
+        let seen_by = |own: usize| {
+            let judged = |(it, &missed_turns): (&Standing, _)| Standing { missed_turns, ..it.clone() };
+            Vec::from_iter(standings.iter().zip(&missed[own]).map(judged))
+        };
+        let step = |own| world.after_survey(own, up | idlers, &seen_by(own), Some(&world.reading(own)));
+        // An idler may make up a founder's majority, so it matters that the founder waits for those that are about to leave.
+        let in_turn = |next: &World| if idlers == 0 { 0 } else { next.generations };
+        if let Some(next) = members(up).filter_map(step).min_by_key(in_turn) {
+            world = next;
+        } else if idlers == 0 {
+            return false;
+        } else {
+            let awaited = Vec::from_iter(members(up).map(|own| (own, world.awaited(own, up | idlers, &seen_by(own)))));
+            awaited.into_iter().for_each(|(own, set)| members(set).for_each(|nth| missed[own][nth] += 1));
+        }
     }
     false
 }
@@ -208,7 +236,13 @@ impl Model for Cluster {
             Property::always(NOTHING_FORGOTTEN, |_, (world, _): &State| !world.has_forgotten),
             Property::always(RESTARTS, |model: &Self, (world, _): &State| {
                 let is_bare_majority = |up: &Set| up.count_ones() as usize == model.voters / 2 + 1;
-                subsets(world.everyone()).filter(is_bare_majority).all(|up| comes_to_quorum(world.clone(), up))
+                subsets(world.everyone()).filter(is_bare_majority).all(|up| comes_to_quorum(world.clone(), up, 0))
+            }),
+            Property::always(IDLER, |model: &Self, (world, _): &State| {
+                let is_bare_majority = |up: &Set| up.count_ones() as usize == model.voters / 2 + 1;
+                subsets(world.everyone()).filter(is_bare_majority).all(|up| {
+                    members(world.everyone() & !up).all(|idler| comes_to_quorum(world.clone(), up, 1 << idler))
+                })
             }),
         ];
         all.into_iter().filter(|property| self.checked.contains(&property.name)).collect()
@@ -217,11 +251,23 @@ impl Model for Cluster {
 
 impl Cluster {
     fn of(voters: usize, generations: u8, budget: Budget, checked: &'static [&'static str]) -> Self {
-        Self { voters, budget, generations, has_images: false, trusts_bare_majority: false, checked }
+        Self {
+            voters,
+            budget,
+            generations,
+            has_images: false,
+            has_missed_turns: false,
+            trusts_bare_majority: false,
+            checked,
+        }
     }
 
     fn with_images(self) -> Self {
         Self { has_images: true, ..self }
+    }
+
+    fn with_missed_turns(self) -> Self {
+        Self { has_missed_turns: true, ..self }
     }
 
     /// The first property that fails, with the states that lead there.
@@ -279,6 +325,23 @@ fn any_number_of_older_disks_lose_nothing_and_any_majority_restarts() {
 fn without_older_disks_no_commit_is_lost_though_it_is_not_recorded() {
     Cluster::of(3, 3, budget(3, 1, 1), &[NO_COMMIT_LOST]).assert_holds();
     Cluster::of(5, 2, budget(3, 0, 0), &[NO_COMMIT_LOST]).assert_holds();
+}
+
+#[test]
+fn whoever_is_passed_over_nothing_is_lost_and_a_member_that_does_nothing_holds_up_no_majority() {
+    let checked = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT, IDLER];
+    Cluster::of(3, 2, budget(2, 1, 1), checked).with_images().with_missed_turns().assert_holds();
+    Cluster::of(5, 2, budget(3, 0, 0), &[NO_COMMIT_LOST, IDLER]).assert_holds();
+    Cluster::of(3, 3, budget(3, 1, 1), &[NO_COMMIT_LOST]).with_missed_turns().assert_holds();
+    Cluster::of(3, 2, with_a_move(1, 0, 1), SAFE).with_missed_turns().assert_holds();
+}
+
+#[test]
+fn passing_over_loses_nothing_if_the_record_is_harmed() {
+    let rolled_back = Budget { archive_rollbacks: 1, ..budget(3, 0, 0) };
+    Cluster::of(3, 2, rolled_back, &[NOTHING_LOST]).with_missed_turns().assert_holds();
+    let damaged = Budget { damages: 1, ..budget(3, 0, 0) };
+    Cluster::of(3, 2, damaged, &[NOTHING_LOST, NO_CONFLICT]).with_missed_turns().assert_holds();
 }
 
 #[test]

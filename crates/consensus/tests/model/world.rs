@@ -183,6 +183,7 @@ impl World {
                     .filter_map(|(nth, last)| Some((generation(nth), last?.into())))
                     .collect(),
                 ended: 0,
+                missed_turns: 0,
                 activity: match is_running {
                     true if is_led(log.generation) => Activity::Led,
                     true => Activity::Leaderless,
@@ -207,6 +208,17 @@ impl World {
         Reading { last: self.record.len() as u64, head: self.head().map(head), contradicts }
     }
 
+    /// Those of `processes` that are not of the node of the process `own`.
+    fn elsewhere(&self, own: usize, processes: Set) -> Set {
+        members(processes).filter(|&it| self.processes[it].node != self.processes[own].node).map(|it| 1 << it).sum()
+    }
+
+    /// The processes that such a survey leaves it waiting for.
+    pub fn awaited(&self, own: usize, heard: Set, standings: &[Standing]) -> Set {
+        let ids = with_survey(own, self.elsewhere(own, heard), standings, Some(&self.reading(own)), |it| it.awaited());
+        members(heard).filter(|&nth| ids.contains(&standings[nth].id)).map(|nth| 1 << nth).sum()
+    }
+
     /// What comes of a survey by the process `own` that hears `heard`, if anything does.
     pub fn after_survey(
         &self,
@@ -215,13 +227,8 @@ impl World {
         standings: &[Standing],
         record: Option<&Reading>,
     ) -> Option<Self> {
-        let heard = heard
-            & !members(heard)
-                .filter(|&it| self.processes[it].node == self.processes[own].node)
-                .map(|it| 1 << it)
-                .sum::<Set>();
-        let others = Vec::from_iter(members(heard).map(|nth| standings[nth].clone()));
-        let decision = Survey { own: &standings[own], others: &others, record, has_waited: true }.decide();
+        let heard = self.elsewhere(own, heard);
+        let decision = with_survey(own, heard, standings, record, |survey| survey.decide());
         if matches!(decision, Decision::Stay | Decision::Wait(_)) {
             return None;
         }
@@ -274,6 +281,17 @@ impl World {
         (self.processes[own].log, self.processes[own].is_running) = (log, true);
         self.images.insert(log);
     }
+}
+
+fn with_survey<T>(
+    own: usize,
+    heard: Set,
+    standings: &[Standing],
+    record: Option<&Reading>,
+    judge: impl FnOnce(Survey) -> T,
+) -> T {
+    let others = Vec::from_iter(members(heard).map(|nth| standings[nth].clone()));
+    judge(Survey { own: &standings[own], others: &others, record, has_waited: true })
 }
 
 fn generation(number: u8) -> Generation {

@@ -1,0 +1,99 @@
+//! Whether a leader's entries get anywhere. Its heartbeats are short and need no disk, so they do not show that. It is pure.
+
+use crate::pace::Pace;
+use crate::types::MemberId;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A member is out of reach once the sending of entries to it has failed again and again for this long.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(2);
+
+/// A leader that has committed none of its entries for this long, beside the time of two usual commits, is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Progress {
+    /// The index of the first entry that is yet to be applied.
+    next: Option<u64>,
+    /// When that was first and last seen in the log.
+    awaited: Option<(Instant, Instant)>,
+    commits: Pace,
+    /// For each member, the first and the last of the failures since it last took entries.
+    failures: BTreeMap<MemberId, (Instant, Instant)>,
+}
+
+impl Progress {
+    /// Takes in the `next` index to be applied, and whether the log has that. Tells whether it has moved.
+    pub fn note_applied(&mut self, next: u64, is_in_log: bool, now: Instant) -> bool {
+        let has_moved = self.next.replace(next).is_some_and(|before| before != next);
+        if has_moved {
+            self.commits.note(self.awaited.take().map_or(Duration::ZERO, |(first, last)| last - first));
+        }
+        self.awaited = is_in_log.then(|| (self.awaited.map_or(now, |(first, _)| first), now));
+        has_moved
+    }
+
+    /// How long an entry usually waits once it is the next.
+    pub fn commit_time(&self) -> Duration {
+        self.commits.usual()
+    }
+
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.awaited.is_some_and(|(first, _)| now - first > STUCK_AFTER + 2 * self.commit_time())
+    }
+
+    /// Takes in how the sending of entries or of a snapshot has ended.
+    pub fn note_sent(&mut self, to: MemberId, has_arrived: bool, now: Instant) {
+        if has_arrived {
+            self.failures.remove(&to);
+        } else {
+            self.failures.entry(to).or_insert((now, now)).1 = now;
+        }
+    }
+
+    /// Failures say nothing of the leader while their member is silent altogether.
+    pub fn excuse(&mut self, is_silent: impl Fn(&MemberId) -> bool) {
+        self.failures.retain(|id, _| !is_silent(id));
+    }
+
+    pub fn is_out_of_reach(&self, id: &MemberId) -> bool {
+        self.failures.get(id).is_some_and(|&(first, last)| last - first >= OUT_OF_REACH_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_leader_is_stuck_later_if_its_commits_are_slow_and_not_after_one_standstill() {
+        let is_stuck_after = |commits: &[u32], waited: u32| {
+            let (mut progress, mut now) = (Progress::default(), Instant::now());
+            for (next, &took) in (0..).zip(commits.iter().chain([&waited])) {
+                progress.note_applied(next, true, now);
+                now += took * SECOND;
+                progress.note_applied(next, true, now);
+            }
+            progress.is_stuck(now)
+        };
+        assert_eq!([9, 11].map(|waited| is_stuck_after(&[0, 60], waited)), [false, true]);
+        assert_eq!([21, 23].map(|waited| is_stuck_after(&[6, 6], waited)), [false, true]);
+    }
+
+    #[test]
+    fn one_failure_puts_no_member_out_of_reach_however_long_the_next_try_takes() {
+        let (mut progress, began) = (Progress::default(), Instant::now());
+        let mut after = |second: u32, has_arrived| {
+            progress.note_sent(1, has_arrived, began + second * SECOND);
+            progress.is_out_of_reach(&1)
+        };
+        let tries = [(0, false), (60, true), (61, false), (62, false), (63, false), (64, true)];
+        assert_eq!(
+            tries.map(|(second, has_arrived)| after(second, has_arrived)),
+            [false, false, false, false, true, false]
+        );
+    }
+}
