@@ -30,6 +30,9 @@ const REST_DIVISOR: u32 = 4;
 
 const PROBE: &str = "probe";
 
+/// After a write has failed, a probe fills a large packet, since a link may lose only those.
+static PADDING: [u8; 10 << 10] = [0; _];
+
 const ABSENT: &str = "nothing is there, so it is lost or not mounted";
 
 /// A handle on an archive. Clones share its connections. Every call ends by itself, and may be dropped at any point.
@@ -272,7 +275,8 @@ impl Archive {
         if self.0.is_probed.load(Relaxed) {
             return Ok(());
         }
-        let [first, second] = [(); 2].map(|()| Bytes::from(self.key().seal(PROBE, &[])));
+        let padding = if self.0.problems.lock()[Aspect::Writes as usize].is_some() { &PADDING[..] } else { &[] };
+        let [first, second] = [&[], padding].map(|plain| Bytes::from(self.key().seal(PROBE, plain)));
         self.create_sealed(PROBE, first.clone()).await?;
         let stored = async {
             match self.download(PROBE, None).await {

@@ -84,6 +84,11 @@ impl Packs {
         self.archive.problem()
     }
 
+    /// See [`Archive::check`].
+    pub async fn check(&self) -> Result<()> {
+        self.archive.check().await
+    }
+
     /// Whether a transfer has lately been getting further, but slowly. More requests would then only slow it down.
     pub fn has_crawled_within(&self, time: Duration) -> bool {
         self.archive.link().has_crawled_within(time) || self.lent.get().is_some_and(|it| it.has_crawled_within(time))
