@@ -22,4 +22,4 @@ While any wait, a small read is repeated only after 3 s.
 
 **Cost.** After a pause, a node needs four round trips to reach 128 reads at once. A bucket that takes over half a second for a small read gets eight at a time from each node. Neither was timed on a real bucket. [The figures](../overload.md).
 
-**Test.** `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` and `it_doubles_while_replies_are_prompt…`.
+**Test.** `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record`. [One window](../restore-at-size.md#one-window) has since replaced the three.

@@ -126,7 +126,7 @@ impl Store for HomeStore {
             return Ok(bytes);
         }
         let (store, wanted) = (self.store.clone(), file.clone());
-        let read = run_on(&self.home, async move { Ok(store.read(&wanted, range).await) });
+        let read = run_on(&self.home, store::with_callers_rank(async move { Ok(store.read(&wanted, range).await) }));
         read.await.map_err(|error| StoreError::Unreadable { file: file.id, cause: error.to_string() })?
     }
 

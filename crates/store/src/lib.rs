@@ -40,6 +40,7 @@ mod strays;
 mod survey;
 mod threads;
 mod tree;
+mod turns;
 
 pub use archived::collect::{has_pack_of, reserve_packs};
 pub use archived::{Traffic, offline::OfflineStore, room::Shortfall};
@@ -61,5 +62,5 @@ pub use remote_task::{PAGES_PER_CALL, RemoteTask, on_holders, usual_holder};
 pub use rounds::{Chore, Rounds};
 pub use scrub::{CheckReport, NodeCheck, check, check_archive};
 pub use strays::Strays;
-pub use threads::{blocking, in_background, on_background_thread};
+pub use threads::{blocking, in_background, on_background_thread, with_callers_rank};
 pub use tree::{CHUNK_BYTES, LEAF_BYTES};

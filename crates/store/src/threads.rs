@@ -33,6 +33,7 @@ enum Background {
 
 tokio::task_local! {
     static KIND: Background;
+    static CAN_WAIT: bool;
 }
 
 /// What `work` gives to [`blocking`], its reads from this node's disk among it, gives way to all other work.
@@ -58,6 +59,16 @@ pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = 
 /// Whether the caller gives way to look-ups, by [`in_background`] or by the priority of its thread.
 pub(crate) fn is_background() -> bool {
     KIND.try_get().is_ok() || runtime::niceness() >= crate::node::BULK_NICENESS
+}
+
+/// Whether look-ups go before the caller at the archive.
+pub(crate) fn can_wait() -> bool {
+    CAN_WAIT.try_get().unwrap_or_else(|_| is_background())
+}
+
+/// Gives `work` the caller's rank at the archive, on whichever thread it then runs.
+pub fn with_callers_rank<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    CAN_WAIT.scope(can_wait(), work)
 }
 
 /// The thread itself waits. A future could be given the last permit while its scan waits for one to poll it.

@@ -4,6 +4,7 @@
 //! those that only one other zone has. It gives up the least `worth` when it is short of room, or for a better file.
 
 use super::room::{EASED, FILLED, FULL, stays_under};
+use super::window::Lane;
 use super::worth::{Class, Kinds, Worth};
 use super::{Archived, Setback, until_setback};
 use crate::chunks::Sums;
@@ -37,15 +38,12 @@ const COUNTERS: usize = 1 << 16;
 const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
 
-/// What a refill fetches in a second for each core. It is the less while questions on this node read from the bucket.
+/// The most that a refill fetches in a second for each core.
 const REFILL_BYTES: u64 = 8 << 20;
-const YIELDING_BYTES: u64 = 2 << 20;
 
-/// It then also rests this many times as long as a round took, so it slows down with the bucket.
-const YIELDING_SHARE: u32 = 3;
-
-/// No more last copies are begun after this long. Those that were read free no room until their round ends.
-const READ_BACK_TIME: Duration = Duration::from_secs(3);
+/// A round begins no further file after this long. Those that it has fetched are not read, and those that it has read back
+/// free no room, until it ends.
+const ROUND_TIME: Duration = Duration::from_secs(3);
 
 const TICK: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(2);
@@ -90,7 +88,7 @@ impl Heat {
 enum Plan {
     Evict(Vec<File>),
     Fetch(Vec<File>),
-    /// Files that holdings can do without, so questions go first.
+    /// Files that holdings can do without, so they are fetched at a pace that leaves the node to questions.
     Refill(Vec<File>),
 }
 
@@ -112,7 +110,6 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
         }
         let down = view.nodes.iter().filter(|node| !node.health.up).map(|node| &node.info.name);
         down_since = down.map(|name| (name.clone(), down_since.get(name).copied().unwrap_or(now))).collect();
-        let misses = archived.traffic.lock().cache_misses;
         let planner = Planner {
             fits_twice: !node.is_crowded(&view),
             view,
@@ -134,9 +131,9 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
             Plan::Fetch(files) => fetch(node, archived, &files).await,
             Plan::Refill(files) => {
                 let done = fetch(node, archived, &files).await;
-                let (bytes, took) = (files.iter().map(|file| file.bytes).sum(), now.elapsed());
-                let is_shared = archived.traffic.lock().cache_misses > misses;
-                rest_until(now + refill_time(bytes, took, runtime::cores() as u64, is_shared)).await;
+                let (bytes, pace) =
+                    (files.iter().map(|it| it.bytes).sum::<u64>(), REFILL_BYTES * runtime::cores() as u64);
+                rest_until(now + Duration::from_secs_f64(bytes as f64 / pace as f64)).await;
                 done
             }
         };
@@ -146,16 +143,6 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
             Ok(_) => {}
             Err(_) => sleep(FAILED_REST).await,
         }
-    }
-}
-
-/// From the start of a round of refilling until that of the next. The bucket `is_shared` if questions have read it meanwhile.
-fn refill_time(bytes: u64, took: Duration, cores: u64, is_shared: bool) -> Duration {
-    let at = |pace: u64| Duration::from_secs_f64(bytes as f64 / (pace * cores) as f64);
-    if is_shared {
-        at(YIELDING_BYTES).max(took * (1 + YIELDING_SHARE)).min(took + LONGEST_REST)
-    } else {
-        at(REFILL_BYTES)
     }
 }
 
@@ -333,15 +320,20 @@ async fn drop_second_copies(node: &Local, files: &[File]) -> Result<BTreeSet<Fil
 }
 
 async fn drop_last_copies(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
-    let (whole, setback) = archived.read_back(files, READ_BACK_TIME).await;
+    let (whole, setback) = archived.read_back(files, ROUND_TIME).await;
     archived.report(&whole, |whole| ArchiveReport::Evicted(node.name().clone(), whole)).await?;
     setback.map_or(Ok(whole.len()), Err)
 }
 
 async fn fetch(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
     let work = async |grant: &Grant| {
-        let (added, setback) =
-            until_setback(files, files.iter().map(|it| fetch_one(node, archived, grant, it)).collect()).await;
+        let began = Instant::now();
+        let step = |it| async move {
+            // A further file would only delay those before it.
+            archived.window.until_no_queue_in(Lane::Refill).await;
+            if began.elapsed() < ROUND_TIME { fetch_one(node, archived, grant, it).await } else { Ok(None) }
+        };
+        let (added, setback) = until_setback(files, files.iter().map(step).collect()).await;
         let count = added.len();
         grant.commit(Vec::new(), Work::Copy { added, dropped: Vec::new() }).await?;
         setback.map_or(Ok(count), Err)
@@ -372,15 +364,4 @@ async fn fetch_one(
     let incarnation = node.write_here(vec![Stored::named(name, file)], Priority::Bulk, store).await;
     let incarnation = incarnation.map_err(StoreError::TooFewStores)?;
     Ok(Some((file.id, FileCopy { node: node.name().clone(), incarnation, name })))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_refill_yields_to_questions_at_the_bucket_and_the_more_the_slower_that_is() {
-        let seconds = |took, is_shared| refill_time(24 << 20, Duration::from_millis(took), 3, is_shared).as_secs();
-        assert_eq!([seconds(100, false), seconds(100, true), seconds(3000, true)], [1, 4, 12]);
-    }
 }

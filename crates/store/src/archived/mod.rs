@@ -1,7 +1,7 @@
 //! The archive's copies of files.
 //!
 //! A large `write` goes there at once, `upload` sends the rest behind, and `stragglers` are sent twice.
-//! `read` gives checked ranges of them. `scrub` finds
+//! `read` gives checked ranges of them, within a `window`. `scrub` finds
 //! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too,
 //! by their `worth` and within its `room`.
 //!
@@ -10,7 +10,6 @@
 mod caching;
 pub(crate) mod collect;
 pub(crate) mod offline;
-mod queueing;
 mod read;
 pub(crate) mod room;
 pub(crate) mod scrub;
@@ -71,10 +70,11 @@ pub(crate) struct Archived {
     bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
     stragglers: stragglers::Stragglers,
-    windows: read::Windows,
+    window: Arc<window::Window>,
     last_reply: Mutex<Instant>,
-    chunks: Cache<(B256, u64), Bytes>,
-    sums: Cache<B256, Sums>,
+    /// Both are by the file's hash, and by whether a look-up has asked.
+    chunks: Cache<(B256, u64, bool), Bytes>,
+    sums: Cache<(B256, bool), Sums>,
     /// The files that a read has found damaged or unreadable.
     doubted: Mutex<BTreeSet<FileId>>,
     unreadable: scrub::Unreadable,
@@ -94,7 +94,7 @@ impl Archived {
             bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
             stragglers: stragglers::Stragglers::new(slack),
-            windows: read::Windows::default(),
+            window: Arc::default(),
             last_reply: Instant::now().into(),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
@@ -171,7 +171,7 @@ impl Archived {
             contents.extend([(of_bytes.id, bytes), (of_sums.id, sums.chunks)]);
             offset = of_sums.end();
         }
-        let writer = self.writer.get_or_try_init(async || self.archive.packs()).await?;
+        let writer = self.writer().await?;
         let (folder, contents) = (&self.folder(name)?, &contents);
         let create =
             |name, progress| async move { writer.create(&path(folder, name), contents.clone(), progress).await };
@@ -185,6 +185,14 @@ impl Archived {
         let traffic = &mut *self.traffic.lock();
         (traffic.writes, traffic.written_bytes) = (traffic.writes + 1, traffic.written_bytes + offset);
         Ok(copies)
+    }
+
+    async fn writer(&self) -> archive::Result<&Packs> {
+        self.writer.get_or_try_init(async || self.archive.packs()).await
+    }
+
+    pub async fn check_writer(&self) -> archive::Result<()> {
+        self.writer().await?.check().await
     }
 
     fn folder(&self, pack: CopyName) -> archive::Result<PackFolder> {

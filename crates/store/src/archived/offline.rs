@@ -1,7 +1,8 @@
 //! The archive's copies of files, with no cluster running.
 
 use super::parts;
-use super::read::{REQUEST_BYTES, found_whole, read_part};
+use super::read::{found_whole, read_part};
+use super::window::REQUEST_BYTES;
 use crate::chunks::{covering, pieces};
 use crate::{Priority, Store, StoreError};
 use archive::{Archive, Error, Packs, Part};
@@ -31,7 +32,7 @@ impl<'a> OfflineStore<'a> {
     pub async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> archive::Result<bool> {
         let read = async {
             for part in parts(file.hash, file.bytes, copy.offset) {
-                for piece in pieces(0..part.bytes, REQUEST_BYTES) {
+                for piece in pieces(0..part.bytes, *REQUEST_BYTES.end()) {
                     self.fetch(copy, part, piece).await?;
                 }
             }

@@ -1,17 +1,17 @@
 //! Ranged reads from the archive, checked against the ledger's hash like those from a disk.
 
-use super::queueing::Queueing;
-use super::window::{Slot, Window};
+use super::window::{Lane, Slot};
 use super::{Archived, parts, path};
 use crate::CHUNK_BYTES;
 use crate::blocking;
 use crate::chunks::{Sums, covering, pieces};
+use crate::threads::can_wait;
 use archive::{Error, Packs, Part, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{ArchiveCopy, CopyName, File, PackFolder};
 use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::task::{JoinSet, unconstrained};
+use tokio::task::{self, JoinSet, unconstrained};
 use tokio::time::{Instant, sleep};
 
 /// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
@@ -20,66 +20,43 @@ pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(150);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 20;
 const ATTEMPTS: usize = 3;
 
-/// A long read is made of requests of this size, so many at once. One connection to a bucket gives about 100 MB/s.
-pub(super) const REQUEST_BYTES: u64 = 4 << 20;
+/// The requests of one long read that may be under way.
 const REQUESTS_IN_FLIGHT: usize = 4;
 
 /// A read of up to this much goes through the cache, since a look-up makes several in the same chunks.
 const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 
-/// A request of this size is a scan's, and no look-up waits behind it.
-const LARGE_BYTES: u64 = 512 << 10;
-
 /// An archive that has replied within this time is only busy, however slow some requests are. The second is for large transfers.
 const SILENCE: Duration = Duration::from_secs(2);
 pub(super) const LONG_SILENCE: Duration = Duration::from_secs(15);
 
-/// A large request, or one of the store's own upkeep, is so many times more patient before it is made again.
+/// Any request but a look-up's is so many times more patient before it is made again. So is that, while others queue.
 const BULK_PATIENCE: u32 = 20;
 
 /// Who waits for a read.
 #[derive(Clone, Copy)]
-enum Reader {
-    Caller,
-    Upkeep,
-    /// The store fetches a copy. Questions go first.
-    Refill,
+struct Reader {
+    lane: Lane,
+    task: Option<task::Id>,
 }
 
-pub(super) struct Windows {
-    small: Window,
-    large: Window,
-    upkeep: Window,
-    pub refill: Window,
-    queueing: parking_lot::Mutex<Queueing>,
-}
+impl Reader {
+    const UPKEEP: Self = Self { lane: Lane::Upkeep, task: None };
+    const REFILL: Self = Self { lane: Lane::Refill, task: None };
 
-impl Default for Windows {
-    fn default() -> Self {
-        Self {
-            small: Window::new(8..=128, Duration::from_millis(500)),
-            large: Window::new(2..=8, SILENCE),
-            upkeep: Window::new(2..=32, Duration::from_secs(1)),
-            refill: Window::new(2..=32, Duration::from_secs(1)),
-            queueing: Default::default(),
-        }
-    }
-}
-
-impl Windows {
-    /// Takes in the reply to a question's small read, which had `begun` then.
-    pub fn note_look_up(&self, begun: Instant) {
-        if self.queueing.lock().note(begun.elapsed()) {
-            self.refill.give_way(begun);
-        }
+    /// A look-up that shared a cache's entry with any other would wait for that one's turn to fill it.
+    fn is_look_up(self) -> bool {
+        self.lane == Lane::LookUp
     }
 }
 
 impl Archived {
     /// It runs as a task, so that a caller who pauses it keeps no turn from others. Dropping it ends the task.
     pub async fn read(self: &Arc<Self>, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
+        let lane = if can_wait() { Lane::Scan } else { Lane::LookUp };
+        let reader = Reader { lane, task: task::try_id() };
         let (this, file, mut task) = (self.clone(), file.clone(), JoinSet::new());
-        task.spawn(async move { this.read_range(&file, copy, range).await });
+        task.spawn(async move { this.read_range(&file, copy, range, reader).await });
         match task.join_next().await.expect("it was spawned above") {
             Ok(read) => read,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -87,33 +64,33 @@ impl Archived {
         }
     }
 
-    async fn read_range(&self, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
+    async fn read_range(&self, file: &File, copy: ArchiveCopy, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         self.traffic.lock().cache_misses += 1;
         self.missed.lock().extend(self.is_bucket().then_some(file.id));
         let whole = covering(&range, file.bytes);
         let read = if whole.end - whole.start <= SHORT_BYTES {
             let cached = async |chunk: Range<u64>| {
-                let key = (file.hash, chunk.start);
-                self.chunks.get_or_insert_async(&key, self.checked(file, copy, chunk, Reader::Caller)).await
+                let key = (file.hash, chunk.start, reader.is_look_up());
+                self.chunks.get_or_insert_async(&key, self.checked(file, copy, chunk, reader)).await
             };
             try_join_all(pieces(whole.clone(), CHUNK_BYTES as u64).map(cached)).await
         } else {
-            self.stream(file, copy, whole.clone(), Reader::Caller).try_collect().await
+            self.stream(file, copy, whole.clone(), reader).try_collect().await
         };
         let bytes = joined(read.inspect_err(|error| self.doubt(file, error))?);
         Ok(bytes.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
     }
 
     pub(super) async fn read_all(&self, file: &File, copy: ArchiveCopy) -> Result<Bytes> {
-        let read = self.stream(file, copy, 0..file.bytes, Reader::Refill).try_collect().await;
+        let read = self.stream(file, copy, 0..file.bytes, Reader::REFILL).try_collect().await;
         read.map(joined).inspect_err(|error| self.doubt(file, error))
     }
 
     /// Reads all that the archive has of `file`, past every cache.
     pub(super) async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> Result<bool> {
         let read = async {
-            self.sums.insert(file.hash, self.fetch_sums(file, copy, Reader::Upkeep).await?);
-            self.stream(file, copy, 0..file.bytes, Reader::Upkeep).try_for_each(async |_| Ok(())).await
+            self.sums.insert((file.hash, false), self.fetch_sums(file, copy, Reader::UPKEEP).await?);
+            self.stream(file, copy, 0..file.bytes, Reader::UPKEEP).try_for_each(async |_| Ok(())).await
         };
         found_whole(read.await)
     }
@@ -130,17 +107,21 @@ impl Archived {
         chunks: Range<u64>,
         reader: Reader,
     ) -> impl Stream<Item = Result<Bytes>> {
-        let requests = pieces(chunks, REQUEST_BYTES).map(move |piece| self.checked(file, copy, piece, reader));
-        stream::iter(Vec::from_iter(requests)).buffered(REQUESTS_IN_FLIGHT)
+        let piece = move |start: u64| start..chunks.end.min(start + self.window.request_bytes());
+        let mut start = chunks.start;
+        let pieces =
+            std::iter::from_fn(move || Some(piece(start)).filter(|it| !it.is_empty()).inspect(|it| start = it.end));
+        stream::iter(pieces).map(move |piece| self.checked(file, copy, piece, reader)).buffered(REQUESTS_IN_FLIGHT)
     }
 
     async fn checked(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>, reader: Reader) -> Result<Bytes> {
         let ([part, _], start, hash) = (parts(file.hash, file.bytes, copy.offset), chunks.start, file.hash);
         // A whole file is checked by itself.
         let sums = async {
+            let key = (hash, reader.is_look_up());
             match chunks == (0..file.bytes) {
                 true => Ok(None),
-                false => self.sums.get_or_insert_async(&hash, self.fetch_sums(file, copy, reader)).await.map(Some),
+                false => self.sums.get_or_insert_async(&key, self.fetch_sums(file, copy, reader)).await.map(Some),
             }
         };
         let (bytes, sums) = tokio::try_join!(self.fetch(copy, part, chunks.clone(), reader), sums)?;
@@ -160,10 +141,12 @@ impl Archived {
     /// No caller queues behind requests that hang. It would keep its place in the node from questions that need no archive.
     ///
     /// Those ahead get their time first. Else an old problem would end every read of several requests, and so never be cleared.
-    async fn slot<'a>(&self, window: &'a Window, packs: &Packs, silence: Duration) -> Result<Slot<'a>> {
+    async fn slot(&self, reader: Reader, bytes: u64, packs: &Packs) -> Result<Slot> {
+        let silence = if reader.is_look_up() { SILENCE } else { LONG_SILENCE };
+        let stands_still = || self.window.standstill(reader.lane) >= SILENCE && !self.has_replied_within(silence);
         let trouble = async {
             loop {
-                match packs.problem().filter(|_| window.standstill() >= SILENCE && !self.has_replied_within(silence)) {
+                match packs.problem().filter(|_| stands_still()) {
                     Some(problem) => return Error::Unreachable(problem),
                     None => sleep(HEDGE_AFTER).await,
                 }
@@ -171,22 +154,18 @@ impl Archived {
         };
         tokio::select! {
             biased;
-            slot = unconstrained(window.slot()) => Ok(slot),
+            slot = unconstrained(self.window.slot(reader.lane, reader.task, bytes)) => Ok(slot),
             error = trouble => Err(error),
         }
     }
 
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
-        let Windows { small, large, upkeep, refill, .. } = &self.windows;
-        let bulk_reader = self.bulk_reader.get().unwrap_or(&self.reader);
-        let (packs, patience, window, longest_silence) = match reader {
-            Reader::Caller if length < LARGE_BYTES => (&self.reader, 1, small, SILENCE),
-            Reader::Caller => (&self.reader, BULK_PATIENCE, large, LONG_SILENCE),
-            Reader::Upkeep => (bulk_reader, BULK_PATIENCE, upkeep, LONG_SILENCE),
-            Reader::Refill => (bulk_reader, BULK_PATIENCE, refill, LONG_SILENCE),
+        let packs = match reader.lane {
+            Lane::LookUp | Lane::Scan => &self.reader,
+            Lane::Upkeep | Lane::Refill => self.bulk_reader.get().unwrap_or(&self.reader),
         };
-        let slot = self.slot(window, packs, longest_silence).await?;
+        let slot = self.slot(reader, length, packs).await?;
         let attempt = || async {
             {
                 let traffic = &mut *self.traffic.lock();
@@ -196,17 +175,15 @@ impl Archived {
         };
         let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
-        let silence = |time: Duration| match patience == BULK_PATIENCE && packs.has_crawled_within(LONG_SILENCE) {
-            true => Duration::ZERO,
-            false => time.saturating_sub(transfer) / if window.has_queue() { BULK_PATIENCE } else { patience },
+        let silence = |time: Duration| match reader.is_look_up() {
+            true if !self.window.has_queue() => time.saturating_sub(transfer),
+            false if packs.has_crawled_within(LONG_SILENCE) => Duration::ZERO,
+            _ => time.saturating_sub(transfer) / BULK_PATIENCE,
         };
         let first = self.hedges.race(attempts, 1, silence).await;
         if first.is_ok() {
             *self.last_reply.lock() = Instant::now();
-            if std::ptr::eq(window, small) {
-                self.windows.note_look_up(slot.begun());
-            }
-            slot.note_reply().await;
+            slot.note_reply();
         }
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }

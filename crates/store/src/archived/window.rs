@@ -1,152 +1,246 @@
-//! A congestion window: how many requests of one kind a node may have under way at the archive.
+//! A congestion window: how many bytes a node may have asked of the archive, and whose turn it is. See journal/restore-at-size.md.
 //!
-//! Requests beyond what the archive's link carries gain nothing, and the ledger's record has to share the link with each. So
-//! they wait here, where they cost nothing if their question is given up. Only prompt replies widen the window, and only for
-//! a moment, so it is narrow again when a sudden load begins. One for work that can wait also gives way to others' requests.
+//! Requests beyond what the archive carries gain nothing. They queue there, in front of every node's look-ups and of the
+//! ledger's record. So they wait here, where they can be put in order, and cost nothing if their question is given up. The
+//! window widens while replies are prompt and narrows while they are late, as in FAST TCP. Its lanes share it by weight.
 
+use crate::{CHUNK_BYTES, turns::Turns};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+use tokio::task;
+use tokio::time::{Instant, sleep, timeout};
 
-/// A window that has given way has room for at least this part of a request: it rests between them.
-const NARROWEST: f64 = 0.25;
+const CHUNK: u64 = CHUNK_BYTES as u64;
 
-/// It is as wide as any other again once it has not had to give way for so long.
-const GIVES_WAY_FOR: Duration = Duration::from_secs(5);
+/// The bytes that may be under way. Even the smallest request counts as a chunk.
+const WIDTHS: RangeInclusive<f64> = (8 * CHUNK) as f64..=(128 << 20) as f64;
 
-pub(super) struct Window {
-    widths: RangeInclusive<usize>,
-    /// A reply within this time allows one more request, for as long again.
-    prompt: Duration,
-    state: Mutex<State>,
-    /// Held by the first of those who wait.
-    queue: tokio::sync::Mutex<()>,
-    freed: Notify,
+/// A long read is made of requests of these sizes, of which a few fill the window. One connection gives about 100 MB/s.
+pub(super) const REQUEST_BYTES: RangeInclusive<u64> = 4 * CHUNK..=4 << 20;
+const REQUESTS_PER_WIDTH: u64 = 4;
+
+/// The requests that each lane may have under way. Each takes a connection.
+const MOST_REQUESTS: usize = 128;
+
+/// What a reply may take beyond the quickest. A question makes five to ten requests in a row.
+const TOLERATED: Duration = Duration::from_millis(120);
+
+/// What even the narrowest window does not cure is distance. The quickest time moves towards it by this part.
+const DRIFT_DIVISOR: u32 = 16;
+
+/// A window that is not used halves in this time, so it is narrow again when a sudden load begins.
+const HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// What look-ups may take beyond their share, if they have taken less before. It is enough for a page of movements.
+const BURST_BYTES: u64 = 16 << 20;
+
+/// The other lanes hold no look-up back once their own requests have stood still for so long.
+const STALLED: Duration = Duration::from_secs(1);
+
+/// Who waits for a read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Lane {
+    /// Whatever a question waits for, but for its scans.
+    LookUp,
+    /// A scan or a job.
+    Scan,
+    /// Scrubbing and reading back.
+    Upkeep,
+    /// The store fetches a copy.
+    Refill,
 }
 
+impl Lane {
+    const ALL: [Self; 4] = [Self::LookUp, Self::Scan, Self::Upkeep, Self::Refill];
+
+    /// What a byte costs it, so its share is the inverse. Only the refill ends the others' need for the archive.
+    fn price(self) -> u64 {
+        match self {
+            Self::Refill => 1,
+            Self::LookUp => 2,
+            Self::Scan | Self::Upkeep => 4,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Use {
+    requests: usize,
+    bytes: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Turns<Option<task::Id>, (u64, oneshot::Sender<Slot>)>,
+    under_way: Use,
+    /// For all that it has begun. The lane that has paid least goes next, as in start-time fair queueing.
+    paid: u64,
+    last_begun: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Window(Mutex<State>);
+
 struct State {
-    under_way: usize,
-    last_begun: Instant,
-    prompt_replies: VecDeque<Instant>,
-    /// When it last gave way, and the width that it has been allowed since.
-    ceiling: Option<(Instant, f64)>,
+    queues: [Queue; Lane::ALL.len()],
+    width: f64,
+    request_bytes: u64,
+    quickest: Duration,
+    /// The most that a lane had paid when its turn came. One that has asked for less is not owed the rest.
+    clock: u64,
+    decayed: Instant,
 }
 
 /// One request's place in a window, until it is dropped.
-pub(super) struct Slot<'a> {
-    window: &'a Window,
+pub(super) struct Slot {
+    window: Arc<Window>,
+    lane: Lane,
+    bytes: u64,
     begun: Instant,
 }
 
-impl Window {
-    pub fn new(widths: RangeInclusive<usize>, prompt: Duration) -> Self {
-        let state = State { under_way: 0, last_begun: Instant::now(), prompt_replies: VecDeque::new(), ceiling: None };
-        Self { widths, prompt, state: state.into(), queue: Default::default(), freed: Notify::new() }
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            queues: Default::default(),
+            width: *WIDTHS.start(),
+            request_bytes: *REQUEST_BYTES.start(),
+            quickest: Duration::MAX,
+            clock: BURST_BYTES * Lane::LookUp.price(),
+            decayed: Instant::now(),
+        }
     }
+}
 
-    /// First come, first served.
-    pub async fn slot(&self) -> Slot<'_> {
-        let _first = self.queue.lock().await;
+impl Window {
+    /// In each lane, the tasks take turns.
+    pub async fn slot(self: &Arc<Self>, lane: Lane, task: Option<task::Id>, bytes: u64) -> Slot {
+        let (sender, mut slot) = oneshot::channel();
+        self.change(|state| {
+            let burst = if lane == Lane::LookUp { BURST_BYTES * lane.price() } else { 0 };
+            let queue = &mut state.queues[lane as usize];
+            queue.paid = queue.paid.max(state.clock - burst);
+            queue.waiting.push(task, (bytes.max(CHUNK), sender));
+        });
         loop {
-            match self.free_slot() {
-                Some(slot) => return slot,
-                None => self.freed.notified().await,
+            match timeout(STALLED, &mut slot).await {
+                Ok(slot) => return slot.expect("the window outlives its waiters"),
+                Err(_) => self.change(|_| ()),
             }
         }
     }
 
-    fn free_slot(&self) -> Option<Slot<'_>> {
-        let mut state = self.state.lock();
-        state.prompt_replies.retain(|at| at.elapsed() < self.prompt);
-        let width = state.ceiling().min((self.widths.start() + state.prompt_replies.len()) as f64);
-        ((state.under_way as f64) < width).then(|| {
-            (state.under_way, state.last_begun) = (state.under_way + 1, Instant::now());
-            Slot { window: self, begun: state.last_begun }
-        })
-    }
-
-    /// Halves its width for another request, which had `begun` then and was held up, unless it has done so meanwhile.
-    pub fn give_way(&self, begun: Instant) {
-        let state = &mut *self.state.lock();
-        if state.ceiling.is_none_or(|(at, _)| at <= begun) {
-            let width = state.ceiling().min(state.under_way.max(*self.widths.start()) as f64);
-            state.ceiling = Some((Instant::now(), NARROWEST.max(width / 2.0)));
-        }
+    /// The size in which a long read is to be asked for now. It is a power of two.
+    pub fn request_bytes(&self) -> u64 {
+        1 << self.0.lock().request_bytes.ilog2()
     }
 
     pub fn has_queue(&self) -> bool {
-        self.queue.try_lock().is_err()
+        self.0.lock().has_queue()
     }
 
-    /// For how long no request has begun.
-    pub fn standstill(&self) -> Duration {
-        self.state.lock().last_begun.elapsed()
+    /// Ends once no request of `lane` waits for a slot.
+    pub async fn until_no_queue_in(&self, lane: Lane) {
+        while !self.0.lock().queues[lane as usize].waiting.is_empty() {
+            sleep(TOLERATED / 8).await;
+        }
+    }
+
+    /// For how long no request of `lane` has begun, or else none at all.
+    pub fn standstill(&self, lane: Lane) -> Duration {
+        let state = self.0.lock();
+        let own = Some(&state.queues[lane as usize]).filter(|queue| queue.under_way.requests > 0);
+        let last = own.map_or_else(|| state.queues.iter().filter_map(|it| it.last_begun).max(), |it| it.last_begun);
+        last.map_or(Duration::ZERO, |last| last.elapsed())
+    }
+
+    /// Then it lets in those whose turn has come.
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
+        let mut admitted = Vec::new();
+        {
+            let state = &mut *self.0.lock();
+            state.decay();
+            change(state);
+            while let Some(lane) = state.next() {
+                let queue = &mut state.queues[lane as usize];
+                let Some((bytes, waiter)) = queue.waiting.pop().filter(|it| !it.1.is_closed()) else { continue };
+                let begun = Instant::now();
+                queue.under_way = Use { requests: queue.under_way.requests + 1, bytes: queue.under_way.bytes + bytes };
+                state.clock = state.clock.max(queue.paid);
+                (queue.paid, queue.last_begun) = (queue.paid + bytes * lane.price(), Some(begun));
+                admitted.push((waiter, Slot { window: self.clone(), lane, bytes, begun }));
+            }
+        }
+        // A slot that nobody takes is dropped, which needs the lock.
+        admitted.into_iter().for_each(|(waiter, slot)| drop(waiter.send(slot)));
     }
 }
 
 impl State {
-    fn ceiling(&self) -> f64 {
-        self.ceiling.filter(|(at, _)| at.elapsed() < GIVES_WAY_FOR).map_or(f64::INFINITY, |(_, width)| width)
-    }
-}
-
-impl Slot<'_> {
-    pub fn begun(&self) -> Instant {
-        self.begun
-    }
-
-    /// In a window that is narrower than one request, it keeps its place for the rest of that one's share of the time.
-    pub async fn note_reply(self) {
-        let (Window { widths, prompt, state, .. }, took) = (self.window, self.begun.elapsed());
-        let width = {
-            let state = &mut *state.lock();
-            if took < *prompt {
-                state.prompt_replies.push_front(Instant::now());
-                state.prompt_replies.truncate(widths.end() - widths.start());
-            }
-            let width = state.ceiling();
-            state.ceiling.iter_mut().for_each(|(_, width)| *width += NARROWEST / width.max(1.0));
-            width
+    /// A look-up that is within its share waits only for other look-ups.
+    fn next(&self) -> Option<Lane> {
+        let (look_ups, all) = (self.queues[Lane::LookUp as usize].under_way.bytes, self.bytes_under_way());
+        let has_room = |bytes: u64| (bytes as f64) < self.width;
+        let mut others = self.queues.iter().skip(1).filter_map(|queue| queue.last_begun);
+        let are_others_stuck = !has_room(all - look_ups) && others.all(|begun| begun.elapsed() >= STALLED);
+        let competes = |&lane: &Lane| {
+            let Queue { waiting, under_way, .. } = &self.queues[lane as usize];
+            let is_free = if lane == Lane::LookUp { has_room(look_ups) } else { !are_others_stuck };
+            is_free && !waiting.is_empty() && under_way.requests < MOST_REQUESTS
         };
-        if width < 1.0 {
-            sleep(took.mul_f64(1.0 / width - 1.0).min(GIVES_WAY_FOR)).await;
+        let next = Lane::ALL.into_iter().filter(competes).min_by_key(|&lane| self.queues[lane as usize].paid);
+        next.filter(|&lane| lane == Lane::LookUp || has_room(all))
+    }
+
+    fn bytes_under_way(&self) -> u64 {
+        self.queues.iter().map(|queue| queue.under_way.bytes).sum()
+    }
+
+    fn has_queue(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.waiting.is_empty())
+    }
+
+    fn is_used(&self) -> bool {
+        2.0 * self.bytes_under_way() as f64 >= self.width
+    }
+
+    fn decay(&mut self) {
+        let idle = std::mem::replace(&mut self.decayed, Instant::now()).elapsed();
+        if !self.is_used() {
+            self.width = WIDTHS.start().max(self.width / idle.div_duration_f64(HALF_LIFE).exp2());
         }
     }
+
+    /// A reply adds or takes at most its own bytes. A whole window of them also adds a chunk, so nodes' windows even out.
+    fn note_reply(&mut self, bytes: f64, took: Duration) {
+        self.quickest = self.quickest.min(took);
+        let gain = (1.0 - (took - self.quickest).div_duration_f64(TOLERATED)).max(-1.0);
+        if gain < 0.0 && self.width <= *WIDTHS.start() {
+            self.quickest += (took - self.quickest) / DRIFT_DIVISOR;
+        } else if gain < 0.0 || self.is_used() {
+            let width = self.width + bytes * (gain + CHUNK as f64 / self.width);
+            self.width = width.max(self.width / 2.0).clamp(*WIDTHS.start(), *WIDTHS.end());
+        }
+        let fitting = (self.width as u64 / REQUESTS_PER_WIDTH).clamp(*REQUEST_BYTES.start(), *REQUEST_BYTES.end());
+        self.request_bytes = if gain < 0.0 { fitting } else { fitting.max(self.request_bytes) };
+    }
 }
 
-impl Drop for Slot<'_> {
+impl Slot {
+    pub fn note_reply(self) {
+        self.window.0.lock().note_reply(self.bytes as f64, self.begun.elapsed());
+    }
+}
+
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.window.state.lock().under_way -= 1;
-        self.window.freed.notify_one();
+        self.window.change(|state| {
+            let under_way = &mut state.queues[self.lane as usize].under_way;
+            *under_way = Use { requests: under_way.requests - 1, bytes: under_way.bytes - self.bytes };
+        });
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use itertools::Itertools;
-
-    const PROMPT: Duration = Duration::from_secs(5);
-
-    /// How many of `count` requests begin together in each round, if each takes so many `seconds`.
-    async fn rounds(window: &Window, count: usize, seconds: u64) -> Vec<usize> {
-        let request = async |_| {
-            let slot = window.slot().await;
-            sleep(Duration::from_secs(seconds)).await;
-            (slot.begun, slot.note_reply().await).0
-        };
-        let begun = futures::future::join_all((0..count).map(request)).await;
-        begun.into_iter().sorted().dedup_with_count().map(|(count, _)| count).collect()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn it_doubles_while_replies_are_prompt_and_narrows_when_they_are_late_or_cease() {
-        let window = Window::new(2..=10, PROMPT);
-        assert_eq!(rounds(&window, 34, 1).await, [2, 4, 8, 10, 10]);
-        assert_eq!(rounds(&window, 14, 6).await, [10, 2, 2]);
-        assert_eq!(rounds(&window, 14, 1).await, [2, 4, 8]);
-        sleep(PROMPT).await;
-        assert_eq!(rounds(&window, 6, 1).await, [2, 4]);
-    }
-}
+mod tests;
