@@ -48,6 +48,11 @@ pub trait Store: Send + Sync {
         self.put(files, Priority::Bulk).await
     }
 
+    /// Fails unless this node can write to the archive now. It is asked before a lease that others wait for is taken.
+    async fn check_archive(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Reads part of a file from any copy, the local one first, in a bounded time. Every byte is checked.
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError>;
 

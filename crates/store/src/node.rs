@@ -150,6 +150,11 @@ impl Store for ClusterStore {
         self.threads(Priority::Bulk).run(async move { node.put(files, Priority::Bulk, Placement::Interim).await }).await
     }
 
+    async fn check_archive(&self) -> Result<(), StoreError> {
+        let Some(archived) = self.node.archived.clone() else { return Ok(()) };
+        self.bulk_threads.run(async move { archived.check_writer().await }).await.map_err(StoreError::NotArchived)
+    }
+
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         match self.node.read_local(file, range.clone()).await {
             Some(bytes) => Ok(bytes),

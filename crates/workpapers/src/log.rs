@@ -191,7 +191,7 @@ impl Workpapers {
             Some(entry) => entry,
             None => {
                 let late = |_| Error::Unavailable("other entries, or the archive, have held this one up".into());
-                let lease = self.writers.lease(&self.ledger, &request.author.name);
+                let lease = self.writers.lease(&self.ledger, &*self.store, &request.author.name);
                 let (_turn, grant, view) = timeout(PATIENCE, lease).await.map_err(late)??;
                 let entry = self.write(&grant, view, request, attachments, decide).await;
                 grant.release().await;

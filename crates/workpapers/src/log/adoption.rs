@@ -58,7 +58,7 @@ impl Workpapers {
         if objects.is_empty() {
             return Ok(false);
         }
-        let (_turn, grant, view) = self.writers.lease(&self.ledger, "").await?;
+        let (_turn, grant, view) = self.writers.lease(&self.ledger, &*self.store, "").await?;
         objects.retain(|(paper, _)| view.workpapers.is_object(*paper));
         drop(view);
         let outcome = self.commit_objects(&grant, &objects).await;

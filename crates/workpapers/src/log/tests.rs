@@ -22,6 +22,38 @@ impl Store for Archiving {
     }
 }
 
+/// Its calls to the archive hang. It tells of each.
+struct CutOff(Arc<dyn Store>, tokio::sync::Notify);
+
+#[async_trait::async_trait]
+impl Store for CutOff {
+    async fn put(&self, _: Vec<(CopyName, Bytes)>, _: Priority) -> std::result::Result<Vec<File>, StoreError> {
+        self.check_archive().await.map(|()| Vec::new())
+    }
+
+    async fn check_archive(&self) -> std::result::Result<(), StoreError> {
+        self.1.notify_one();
+        std::future::pending().await
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> std::result::Result<Bytes, StoreError> {
+        self.0.read(file, range).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_cannot_reach_the_archive_keeps_the_lease_from_nobody() {
+    let (ledger, papers) = saved_on(&[9000; 3]).await;
+    let (voters, above) = Default::default();
+    ledger.apply(Command::Record(ledger::RecordStep::Begin { entry: 1, generation: 1, voters, above })).unwrap();
+    let store = Arc::new(CutOff(papers.store.clone(), Default::default()));
+    let cut_off = Workpapers::new(ledger.clone(), store.clone(), |_| Vec::new());
+    tokio::select! {
+        ended = explain(&cut_off, None) => panic!("{ended:?}"),
+        is_free = async { (store.1.notified().await, ledger.view().leases.is_free(&ledger::Task::Workpapers)).1 } => assert!(is_free),
+    }
+}
+
 /// On stores that have room for so many bytes each, and with one run.
 async fn saved_on(rooms: &[u64]) -> (Arc<LocalLedger>, Workpapers) {
     let node = |nth: usize| NodeInfo {
@@ -95,7 +127,8 @@ async fn attachments_and_their_copies_take_a_tenth_of_the_stores() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_makes_no_second_entry_if_the_file_of_its_first_comes_back_just_then() {
     let (ledger, papers) = saved_on(&[9000; 3]).await;
-    let ((_turn, grant, view), request) = (papers.writers.lease(&papers.ledger, "ann").await.unwrap(), request(0));
+    let ((_turn, grant, view), request) =
+        (papers.writers.lease(&papers.ledger, &*papers.store, "ann").await.unwrap(), request(0));
     let mut loaded = papers.loaded.write().await;
     *loaded = Loaded::default();
     loaded.skip(0, view.workpapers.parts[&0].clone());
@@ -115,7 +148,7 @@ async fn a_repeat_makes_no_second_entry_if_the_file_of_its_first_comes_back_just
 #[tokio::test(flavor = "multi_thread")]
 async fn one_users_backlog_holds_up_another_for_one_entry() {
     let ((_, papers), order) = (saved_on(&[9000; 3]).await, std::sync::Mutex::new(Vec::new()));
-    let (turn, grant, _) = papers.writers.lease(&papers.ledger, "ann").await.unwrap();
+    let (turn, grant, _) = papers.writers.lease(&papers.ledger, &*papers.store, "ann").await.unwrap();
     let write = async |author| {
         explain_as(author, &papers, None).await.unwrap();
         order.lock().unwrap().push(author);

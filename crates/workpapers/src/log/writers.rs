@@ -4,6 +4,7 @@ use crate::Result;
 use admission::{FairSemaphore, Permit};
 use ledger::{Grant, Ledger, LedgerError, Refusal, State, Task, View};
 use std::{sync::Arc, time::Duration};
+use store::Store;
 use tokio::time::sleep;
 
 /// Otherwise the nodes that hear first of a free lease would always get it. The pause shrinks with each loss.
@@ -17,13 +18,23 @@ impl Writers {
     }
 
     /// This node's turn, the lease, and a view in which the record has every entry.
-    pub async fn lease(&self, ledger: &Arc<dyn Ledger>, user: &str) -> Result<(Permit, Grant, View)> {
+    ///
+    /// A node that cannot store an entry takes no lease, which it would keep from the others until its write gave up.
+    pub async fn lease(
+        &self,
+        ledger: &Arc<dyn Ledger>,
+        store: &dyn Store,
+        user: &str,
+    ) -> Result<(Permit, Grant, View)> {
         let (turn, mut waits) = match self.0.try_acquire(user, 1) {
             Some(turn) => (turn, 0u32),
             None => (self.0.acquire(user, 1).await, 1),
         };
         // A restore can read an entry only with all those before it.
         view_where(ledger, |view| view.unarchived_workpapers() == 0).await;
+        if ledger.view().must_archive(&Task::Workpapers) {
+            store.check_archive().await?;
+        }
         let is_free = |view: &State| view.leases.is_free(&Task::Workpapers);
         loop {
             if waits > 0 {
