@@ -1,30 +1,27 @@
 //! Brings small reads into the page cache, and keeps the device's queue short. See journal/serving-under-load.md.
 //!
-//! A read that misses the page cache starts the device even though it does not wait. So one thread can wait for all that
-//! are under way, and wake their tasks together. A thread for each would cost more than the reads.
-//!
-//! But once the device's queue is full, the kernel blocks whoever starts another, and every sync waits behind them all. So
-//! tasks start only a few by themselves. The thread starts the rest in batches, in which tasks take turns.
+//! Once a device's queue is full, the kernel blocks whoever starts another read, and every sync waits behind them all. So no
+//! task starts one. A single thread does, in batches in which tasks take turns. It waits for a whole batch, and wakes its tasks
+//! together. A thread for each would cost more than the reads.
 //!
 //! One read that is stuck must not hold up all others, and a slow device must not be given more to do. So while a batch is
 //! late, a few loads at a time may pass it. They ask the device for nothing that their batch would not.
 
 use super::{admitted, cached, open::OpenCopy};
-use crate::threads::is_background;
+use crate::{threads::is_background, turns::Turns};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{io, ops::Range};
+use std::{fs::File, io, ops::Range};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::{task, time::sleep};
 
 /// A longer read is not waited for here, where it would hold up the small ones.
-pub(super) const MOST_BYTES: u64 = 128 << 10;
+const MOST_BYTES: u64 = 128 << 10;
 
-/// The reads that tasks may have started by themselves, those of one batch, and those that may pass it.
+/// The reads of one batch, and those that may pass it.
 const DEPTH: usize = 16;
 
 /// In a batch, a read counts once more for each so many bytes.
@@ -45,7 +42,7 @@ const BULK_PATIENCE: Duration = Duration::from_millis(200);
 /// What the queue asks of a device.
 pub(super) trait Loadable: Clone + Send + 'static {
     fn bytes(&self) -> u64;
-    /// Does not wait for the device.
+    /// Does not wait for the bytes.
     fn start(&self);
     /// An error is left to the read that follows.
     fn wait(&self);
@@ -58,39 +55,24 @@ pub(super) struct Load {
     pub range: Range<u64>,
     /// And those of its saved sums, if any.
     pub sums: Option<Range<u64>>,
-    /// Whether the device has been asked for them.
-    pub is_started: bool,
 }
 
 type Waiter<L> = (L, oneshot::Sender<()>);
 
-/// The loads of each task in their order, and the tasks in theirs. All background work counts as one task.
-struct Queue<K, T>(VecDeque<(K, VecDeque<T>)>);
-
-impl<K: PartialEq, T> Queue<K, T> {
-    fn push(&mut self, task: K, item: T) {
-        match self.0.iter_mut().rfind(|(own, _)| *own == task) {
-            Some((_, items)) => items.push_back(item),
-            None => self.0.push_back((task, [item].into())),
-        }
+/// Takes one of each task in turn, until they weigh [`DEPTH`].
+fn batch_of<K: PartialEq, T>(queue: &mut Turns<K, T>, weight: impl Fn(&T) -> usize) -> Vec<T> {
+    let (mut batch, mut total) = (Vec::new(), 0);
+    while total < DEPTH
+        && let Some(item) = queue.pop()
+    {
+        total += weight(batch.push_mut(item));
     }
-
-    /// Takes one of each task in turn, until they weigh [`DEPTH`].
-    fn next_batch(&mut self, weight: impl Fn(&T) -> usize) -> Vec<T> {
-        let (mut batch, mut total) = (Vec::new(), 0);
-        while total < DEPTH
-            && let Some((task, mut items)) = self.0.pop_front()
-        {
-            total += weight(batch.push_mut(items.pop_front().expect("a task leaves with its last")));
-            self.0.extend((!items.is_empty()).then_some((task, items)));
-        }
-        batch
-    }
+    batch
 }
 
 struct Shared<L> {
-    /// `None` once the thread is to end.
-    queue: Mutex<Option<Queue<Option<task::Id>, Waiter<L>>>>,
+    /// All background work counts as one task. `None` once the thread is to end.
+    queue: Mutex<Option<Turns<Option<task::Id>, Waiter<L>>>>,
     changed: Condvar,
     batches: AtomicU64,
 }
@@ -99,24 +81,19 @@ struct Shared<L> {
 pub(super) struct Loads<L = Load> {
     shared: Arc<Shared<L>>,
     passing: Arc<Semaphore>,
-    /// The reads that have a [`Miss`].
-    misses: AtomicUsize,
     /// When a look-up last needed the device.
     needed: Mutex<Option<Instant>>,
     bulk: Mutex<()>,
 }
 
-/// Counts as a read that waits for the device, until it is dropped.
-pub(super) struct Miss<'a>(&'a AtomicUsize);
-
 impl<L: Loadable> Loads<L> {
     pub fn start() -> io::Result<Self> {
-        let queue = Mutex::new(Some(Queue(VecDeque::new())));
+        let queue = Mutex::new(Some(Turns::default()));
         let shared = Arc::new(Shared { queue, changed: Condvar::new(), batches: 0.into() });
         let own = shared.clone();
         std::thread::Builder::new().name("loads".into()).spawn(move || own.run())?;
         let passing = Semaphore::new(DEPTH).into();
-        Ok(Self { shared, passing, misses: 0.into(), needed: Mutex::default(), bulk: Mutex::default() })
+        Ok(Self { shared, passing, needed: Mutex::default(), bulk: Mutex::default() })
     }
 
     /// Whether look-ups are using the device.
@@ -124,17 +101,10 @@ impl<L: Loadable> Loads<L> {
         self.needed.lock().is_some_and(|at| at.elapsed() < CONTESTED)
     }
 
-    /// Whether the caller may try the page cache, which starts the device on a miss.
-    pub fn may_start(&self) -> bool {
-        !self.is_contested() || (!is_background() && self.misses.load(Relaxed) < DEPTH)
-    }
-
-    pub fn note_miss(&self, range: &Range<u64>) -> Miss<'_> {
+    pub fn note_miss(&self, range: &Range<u64>) {
         if range.end - range.start <= BYTES_PER_READ && !is_background() {
             *self.needed.lock() = Some(Instant::now());
         }
-        self.misses.fetch_add(1, Relaxed);
-        Miss(&self.misses)
     }
 
     /// Blocks until the caller may read or write [`BULK_BYTES`].
@@ -148,7 +118,15 @@ impl<L: Loadable> Loads<L> {
             return false;
         }
         let ((done, loaded), task) = (oneshot::channel(), task::try_id().filter(|_| !is_background()));
-        self.shared.queue.lock().as_mut().expect("only dropping ends it").push(task, (load.clone(), done));
+        {
+            let mut queue = self.shared.queue.lock();
+            let queue = queue.as_mut().expect("only dropping ends it");
+            // They would pile up for as long as the device hangs.
+            while queue.first().is_some_and(|(_, task)| task.is_closed()) {
+                queue.pop();
+            }
+            queue.push(task, (load.clone(), done));
+        }
         self.shared.changed.notify_one();
         let place = tokio::select! {
             biased;
@@ -187,12 +165,6 @@ impl<L> Drop for Loads<L> {
     }
 }
 
-impl Drop for Miss<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
-}
-
 impl<L: Loadable> Shared<L> {
     fn run(&self) {
         while let Some(mut batch) = self.next_batch() {
@@ -206,8 +178,14 @@ impl<L: Loadable> Shared<L> {
 
     fn next_batch(&self) -> Option<Vec<Waiter<L>>> {
         let mut queue = self.queue.lock();
-        self.changed.wait_while(&mut queue, |queue| queue.as_ref().is_some_and(|queue| queue.0.is_empty()));
-        Some(queue.as_mut()?.next_batch(|(load, _)| 1 + (load.bytes() / BYTES_PER_READ) as usize))
+        self.changed.wait_while(&mut queue, |queue| queue.as_ref().is_some_and(|queue| queue.is_empty()));
+        Some(batch_of(queue.as_mut()?, |(load, _)| 1 + (load.bytes() / BYTES_PER_READ) as usize))
+    }
+}
+
+impl Load {
+    fn parts(&self) -> impl Iterator<Item = (&File, &Range<u64>)> {
+        [(&self.copy.file, &self.range)].into_iter().chain(self.copy.sums.as_ref().zip(self.sums.as_ref()))
     }
 }
 
@@ -217,18 +195,12 @@ impl Loadable for Load {
     }
 
     fn start(&self) {
-        if !self.is_started {
-            cached::start_loading(&self.copy.file, &self.range);
-        }
+        self.parts().for_each(|(file, range)| cached::start_loading(file, range));
     }
 
     fn wait(&self) {
-        let sums = self.copy.sums.as_ref().zip(self.sums.as_ref());
-        for (file, range) in [(&self.copy.file, &self.range)].into_iter().chain(sums) {
-            file.read_at(&mut [0], range.end - 1).ok();
-            if range.end - range.start > crate::LEAF_BYTES as u64 {
-                file.read_at(&mut [0], range.start).ok();
-            }
+        for (file, range) in self.parts() {
+            file.read_exact_at(&mut vec![0; (range.end - range.start) as usize], range.start).ok();
         }
     }
 }
@@ -238,6 +210,7 @@ mod tests {
     use super::*;
     use futures::future::join_all;
     use parking_lot::RwLock;
+    use std::sync::atomic::AtomicUsize;
     use tokio::time::timeout;
 
     /// A read that takes as long as its gate is locked.
@@ -287,10 +260,10 @@ mod tests {
 
     #[test]
     fn a_task_with_few_reads_passes_one_with_many_and_large_reads_fill_a_batch_sooner() {
-        let mut queue = Queue(VecDeque::new());
+        let mut queue = Turns::default();
         (0..100).for_each(|nth| queue.push("page", nth));
         (100..102).for_each(|nth| queue.push("wallet", nth));
-        assert_eq!(queue.next_batch(|_| 1), Vec::from_iter([0, 100, 1, 101].into_iter().chain(2..DEPTH - 2)));
-        assert_eq!(queue.next_batch(|_| DEPTH / 2), [DEPTH - 2, DEPTH - 1]);
+        assert_eq!(batch_of(&mut queue, |_| 1), Vec::from_iter([0, 100, 1, 101].into_iter().chain(2..DEPTH - 2)));
+        assert_eq!(batch_of(&mut queue, |_| DEPTH / 2), [DEPTH - 2, DEPTH - 1]);
     }
 }

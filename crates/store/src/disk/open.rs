@@ -84,7 +84,8 @@ impl Disk {
         })?;
         // Also after an insertion, which may have come just after the collector's removal and would hold the space.
         if open.is_deleted() {
-            self.open_copies.remove(&name);
+            // Its last descriptor frees its blocks.
+            net::on_disk::waiting(|| drop((self.open_copies.remove(&name), open)));
             return None;
         }
         Some(open)

@@ -1,7 +1,7 @@
 //! Reading local copies. No byte leaves unchecked, and a copy that fails twice running is noted for the ledger.
 
 use super::cached::Miss;
-use super::loading::{BULK_BYTES, Load, MOST_BYTES};
+use super::loading::{BULK_BYTES, Load};
 use super::{Disk, Stored, cached, direct};
 use crate::chunks::{self, Summer, Sums};
 use crate::threads::is_background;
@@ -52,40 +52,18 @@ impl Disk {
 
     /// Without a thread of its own. Whatever goes wrong is left to the long way.
     async fn read_small(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
-        let may_start = self.loads.may_start();
-        let first = if may_start { self.read_or_load(copy, range.clone())? } else { Err(self.load_of(copy, &range)?) };
-        let Err(mut load) = first else { return first.ok() };
-        let _waiting = (self.loads.note_miss(&range), Activity::Disk.begin());
-        if may_start {
-            // The device is often done by the time that the task has begun its other reads.
-            tokio::task::yield_now().await;
-        } else {
-            self.loads.wait(load).await.then_some(())?;
-        }
-        load = match self.read_or_load(copy, range.clone())? {
+        let load = match self.read_or_load(copy, range.clone())? {
             Ok(bytes) => return Some(bytes),
             Err(load) => load,
         };
-        self.loads.wait(load).await.then_some(())?;
-        self.read_or_load(copy, range)?.ok()
+        self.loads.note_miss(&range);
+        let _waiting = Activity::Disk.begin();
+        self.loads.wait(load).await.then(|| self.read_cached(copy, range))?
     }
 
-    /// For a read that must wait its turn before it can even try the page cache.
-    fn load_of(&self, copy: &Stored, range: &Range<u64>) -> Option<Load> {
-        let least = chunks::covering_leaves(range, copy.bytes);
-        let range =
-            Some(least).filter(|it| !range.is_empty() && it.end - it.start <= MOST_BYTES.min(copy.bytes - 1))?;
-        Some(Load {
-            copy: self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?,
-            range,
-            sums: None,
-            is_started: false,
-        })
-    }
-
-    /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
+    /// A short read from the page cache needs no other thread. Whatever goes wrong is left to the long way.
     pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
-        self.loads.may_start().then(|| self.read_or_load(copy, range)?.ok()).flatten()
+        self.read_or_load(copy, range)?.ok()
     }
 
     /// [`Disk::read_cached`], which tells if it only has to wait for the device.
@@ -99,18 +77,17 @@ impl Disk {
         let sums = self.cached_sums.get(&copy.hash)?;
         let open = self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?;
         let end = chunks::list_bytes(copy.bytes) + chunks::leaves_of(&(0..copy.bytes), copy.bytes).end;
-        let mut loading_sums = None;
+        let mut absent_sums = None;
         let read_saved = |range: Range<u64>| match self.read_sums(&open, range, end) {
-            Err(Miss::Loading(range)) => {
-                loading_sums = Some(range);
-                // The device loads the leaves' bytes meanwhile.
-                cached::read(&open.file, least.clone()).and(Err(Miss::Loading(least)))
+            Err(Miss::Absent(range)) => {
+                absent_sums = Some(range);
+                Err(Miss::Absent(least))
             }
             saved => Ok(saved.ok()),
         };
         match read_checked(copy, &sums, range, |range| cached::read(&open.file, range), read_saved) {
             Ok(bytes) => bytes.map(Ok),
-            Err(Miss::Loading(range)) => Some(Err(Load { copy: open, range, sums: loading_sums, is_started: true })),
+            Err(Miss::Absent(range)) => Some(Err(Load { copy: open, range, sums: absent_sums })),
             Err(Miss::Unable) => None,
         }
     }
