@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ledger::Incarnation;
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// Bulk uploads taken at once. Each holds 4 MiB, and the rest wait in their senders' memory.
@@ -45,6 +45,17 @@ impl Call for AskLoad {
     type Reply = Result<Load, String>;
 }
 
+/// Asks when so many bytes of copies that can wait may be sent. The reply is how long from now, or `None` for not soon.
+///
+/// It comes before the upload, since even one that is refused takes its bytes over the link.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskTurn(pub u64);
+
+impl Call for AskTurn {
+    const NAME: &'static str = "store.turn";
+    type Reply = Option<Duration>;
+}
+
 /// Asks for a test write. The reply is whether it was synced in good time.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe;
@@ -71,6 +82,8 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
             let node = node.clone();
             async move { node.load().await }
         });
+        let node = store.node.clone();
+        routes.handle(move |AskTurn(bytes)| std::future::ready(node.meter.book(bytes)));
     });
     routes.on(store.threads(Priority::Tip), |routes| {
         let node = store.node.clone();

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The seconds over which a store's pace is measured. A store that is passed over for being slow is forgiven as fast.
 const MEMORY_SECONDS: f64 = 10.0;
@@ -10,6 +10,15 @@ const MEMORY_SECONDS: f64 = 10.0;
 /// What a store that has taken nothing lately is assumed to have done: 100 MB/s for a quarter of a second.
 const ASSUMED_BYTES: f64 = 25e6;
 const ASSUMED_SECONDS: f64 = 0.25;
+
+/// Copies that can wait get this share of a store's pace, from all of their senders together.
+const CALM_SHARE: f64 = 1.0 / 3.0;
+
+/// No turn is given for a later time than this. Its sender's round, and so its urgent repairs, would wait for it.
+const LATEST_TURN: Duration = Duration::from_secs(3);
+
+/// A store that has stood still for a while has next to no pace, and must not stay booked once it is well.
+const LONGEST_TURN: Duration = Duration::from_secs(20);
 
 /// Added to what each store holds, so that the first few segments do not count for much.
 const LEAST_HELD_BYTES: u64 = 256 << 20;
@@ -46,6 +55,8 @@ struct Readings {
     /// What has arrived, and for how long any upload was under way. Both fade.
     taken_bytes: f64,
     busy_seconds: f64,
+    /// When the last turn that it has given ends.
+    booked_until: Instant,
 }
 
 /// An upload that is under way until this is dropped.
@@ -64,6 +75,14 @@ impl Readings {
         self
     }
 
+    /// The uploads under way go first.
+    fn book(&mut self, bytes: u64) -> Option<Duration> {
+        let time = |bytes: f64| Duration::from_secs_f64(bytes / self.bytes_per_second());
+        let wait = self.booked_until.saturating_duration_since(self.at).max(time(self.backlog_bytes as f64));
+        let end = self.at + wait + time(bytes as f64 / CALM_SHARE).min(LONGEST_TURN);
+        (wait <= LATEST_TURN).then(|| (self.booked_until = end, wait).1)
+    }
+
     fn bytes_per_second(&self) -> f64 {
         (self.taken_bytes + ASSUMED_BYTES) / (self.busy_seconds + ASSUMED_SECONDS)
     }
@@ -72,7 +91,14 @@ impl Readings {
 impl Default for Meter {
     fn default() -> Self {
         let at = Instant::now();
-        Self(Mutex::new(Readings { at, uploads: 0, backlog_bytes: 0, taken_bytes: 0.0, busy_seconds: 0.0 }))
+        Self(Mutex::new(Readings {
+            at,
+            uploads: 0,
+            backlog_bytes: 0,
+            taken_bytes: 0.0,
+            busy_seconds: 0.0,
+            booked_until: at,
+        }))
     }
 }
 
@@ -83,6 +109,11 @@ impl Meter {
             readings.backlog_bytes += bytes;
         });
         Intake { meter: self, bytes_left: bytes }
+    }
+
+    /// See [`crate::calls::AskTurn`].
+    pub fn book(&self, bytes: u64) -> Option<Duration> {
+        self.with(|readings| readings.book(bytes))
     }
 
     pub fn load(&self, held_bytes: u64, capacity_bytes: u64) -> Load {
@@ -118,7 +149,6 @@ impl Drop for Intake<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     #[test]
     fn a_store_that_was_slow_is_forgiven() {
@@ -129,6 +159,22 @@ mod tests {
         assert!(readings.advance(start + Duration::from_secs(5)).bytes_per_second() < 10e6);
         readings.uploads = 0;
         assert!(readings.advance(start + Duration::from_secs(65)).bytes_per_second() > 90e6);
+    }
+
+    #[test]
+    fn however_many_ask_a_slow_store_gives_turns_for_a_third_of_its_pace() {
+        let (meter, rate, parcel) = (Meter::default(), 20e6, 16 << 20);
+        let mut readings = meter.0.lock();
+        let (start, mut owed, mut taken) = (readings.at, 0.0, 0.0);
+        for tenth in 0..3000 {
+            let now = readings.advance(start + Duration::from_millis(100 * tenth));
+            owed += (0..88).filter_map(|_| now.book(parcel)).count() as f64 * parcel as f64;
+            let step = f64::min(owed, rate / 10.0);
+            (now.uploads, now.taken_bytes) = (usize::from(step > 0.0), now.taken_bytes + step);
+            (owed, taken) = (owed - step, taken + step);
+            now.backlog_bytes = owed as u64;
+        }
+        assert!((0.25..0.5).contains(&(taken / 300.0 / rate)), "{}", taken / 300.0 / rate);
     }
 
     #[test]

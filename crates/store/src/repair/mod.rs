@@ -11,6 +11,7 @@ mod tests;
 
 pub(crate) use plan::GRACE;
 
+use crate::calls::AskTurn;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
@@ -35,6 +36,9 @@ const URGENT_CORES: RangeInclusive<u64> = 1..=4;
 
 /// The most that a node sends for other files.
 const CALM_BYTES_PER_MICROSECOND: u64 = 40;
+
+/// How long a store may take to say when it has time for other files.
+const TURN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Uploads under way at once, so that a store that is slow to take one does not hold up the rest.
 const UPLOADS: usize = 6;
@@ -106,14 +110,25 @@ async fn add_copies(
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
     let pace = if is_urgent { urgent_pace } else { CALM_BYTES_PER_MICROSECOND };
     let (added, failed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeSet::new()));
+    let busy = Mutex::new(BTreeSet::new());
     let next_start = Mutex::new(tokio::time::Instant::now());
     let upload = async |(target, files): (NodeName, Vec<File>)| {
-        let Some(store) = nodes.get(&target).filter(|_| !failed.lock().contains(&target)) else { return };
-        let time = Duration::from_micros(files.iter().map(|file| file.bytes).sum::<u64>() / pace);
-        let (start, end) = book(&mut next_start.lock(), time);
+        let is_free = |_: &_| !failed.lock().contains(&target) && !busy.lock().contains(&target);
+        let Some(store) = nodes.get(&target).filter(is_free) else { return };
+        let (address, bytes) = (store.info.callee(), files.iter().map(|file| file.bytes).sum::<u64>());
+        let (start, end) = book(&mut next_start.lock(), Duration::from_micros(bytes / pace));
         sleep_until(start).await;
+        if !is_urgent {
+            match node.peers.call(&address, &AskTurn(bytes), TURN_PATIENCE + node.config.slack).await {
+                Ok(Some(wait)) => sleep(wait).await,
+                refusal => {
+                    if refusal.is_ok() { &busy } else { &failed }.lock().insert(target);
+                    return;
+                }
+            }
+        }
         let parcel = pack(node, disk, grant, &files).await;
-        match node.send_while_heard(&store.info.callee(), &parcel).await {
+        match node.send_while_heard(&address, &parcel).await {
             Ok(incarnation) => added.lock().extend((parcel.copies.iter()).map(|copy| {
                 ((copy.file, target.clone()), FileCopy { node: target.clone(), incarnation, name: copy.name })
             })),

@@ -137,3 +137,25 @@ async fn a_check_waits_for_a_store_that_is_slow_to_open_its_folder() {
     };
     tokio::join!(check, register);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_that_can_wait_go_to_a_store_only_when_it_has_time_for_them() {
+    let (mut cluster, bytes) = (Cluster::of(&["n1", "n2", "n3"]).await, noise(1000));
+    let id = cluster.publish("n1", &bytes).await.id;
+    until("the file has its copies", || cluster.is_safe(id, &bytes)).await;
+    cluster.start("n4").await;
+    let address = cluster.view().nodes.get(&"n4".into()).unwrap().info.callee();
+    assert!(cluster.peers().call(&address, &AskTurn(u64::MAX), PATIENCE).await.unwrap().is_some());
+    let booked = std::time::Instant::now();
+    cluster.ledger.apply(ledger::Command::SetDraining { node: "n3".into(), draining: true }).unwrap();
+    until("the copy is moved", || nodes_of(&cluster.file(id)).contains(&"n4")).await;
+    assert!(booked.elapsed().as_secs() >= 10, "{:?}", booked.elapsed());
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct AskTurn(u64);
+
+impl net::Call for AskTurn {
+    const NAME: &'static str = "store.turn";
+    type Reply = Option<std::time::Duration>;
+}
