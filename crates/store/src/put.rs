@@ -306,7 +306,11 @@ impl Local {
             !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
         };
         let stores = write_order(set, self.name(), nodes).into_iter().filter(is_free).filter(helps);
-        stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
+        let too_full = self.too_full_to_keep(parcel.copies[0].name.epoch, parcel.size());
+        stores.min_by_key(|store| {
+            let name = &store.info.name;
+            (self.is_suspect(name), too_full.contains(name), zone_mates(store, counted.iter().copied()))
+        })
     }
 
     /// Without an address, it writes to this node's own disk.

@@ -8,7 +8,7 @@ use crate::StoreError;
 use crate::disk::Disk;
 use crate::node::Local;
 use crate::placement::write_order;
-use ledger::{COPIES, COPIES_BESIDE_FOLDER, Epoch, FailureDomain, Node, NodeName, State};
+use ledger::{COPIES, COPIES_BESIDE_FOLDER, Epoch, FailureDomain, Node, NodeName, State, Task};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -71,6 +71,15 @@ impl Local {
         };
         view.leases.get(lease).is_some_and(|lease| lease.task.allows_lone_files())
             && write_order(std::slice::from_ref(self.name()), self.name(), &view.nodes).first().is_some_and(has_room)
+    }
+
+    /// The stores that are too full for so many more `bytes` under `lease`, if those could never be evicted.
+    pub(crate) fn too_full_to_keep(&self, lease: Epoch, bytes: u64) -> Vec<NodeName> {
+        let view = self.ledger.view();
+        let is_kept = view.leases.get(lease).is_some_and(|lease| lease.task == Task::Workpapers);
+        let listed = |store: &Node| view.inventory().usage.get(&store.info.name).map_or(0, |usage| usage.bytes);
+        let stores = view.nodes.iter().filter(|store| is_kept && !stays_under(FULL, store, listed(store) + bytes));
+        stores.map(|store| store.info.name.clone()).collect()
     }
 
     /// Up to three stores that have room for `bytes`, those of `set` first.

@@ -286,7 +286,15 @@ impl RepairPlanner {
             let weight = capacity.map_or(0.0, |all| (self.space.free(name, all) as f64).min(all as f64 * ROOMY));
             let seed = if completes { file.id.epoch.0 } else { company };
             let draw = -share_of(rendezvous_hash(seed, name)).ln() / (weight + 1.0);
-            (self.is_shunned(store), zone_mates(store, beside.iter().copied()), !completes, draw.abs().to_bits())
+            // It would never be evicted.
+            let overfills = file.is_original && self.space.would_evict(store, file);
+            (
+                self.is_shunned(store),
+                overfills,
+                zone_mates(store, beside.iter().copied()),
+                !completes,
+                draw.abs().to_bits(),
+            )
         };
         roomy.into_iter().min_by_key(|store| rank(store)).ok_or(Idle::Settled)
     }

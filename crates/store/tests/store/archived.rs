@@ -350,11 +350,54 @@ async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
     let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
     let id = cluster.store_segment(None, &bytes).await;
     until("it is evicted", || cluster.file(id).copies.is_empty()).await;
-    bucket.set(Fault::Slow(Duration::from_secs(1)));
-    let (file, began) = (cluster.file(id), std::time::Instant::now());
-    let reads = futures::future::join_all((0..13 * 8).map(|_| cluster.store("n1").read_all(&file))).await;
+    bucket.set(Fault::Narrow(7 * bytes.len() as u32));
+    let (file, began, read_before) = (cluster.file(id), std::time::Instant::now(), bucket.bytes_read());
+    let read = async |_| (cluster.store("n1").read_all(&file).await, bucket.bytes_read() - read_before);
+    let (reads, begun): (Vec<_>, Vec<_>) = futures::future::join_all((0..13 * 8).map(read)).await.into_iter().unzip();
     assert!(reads.into_iter().all(|read| read.unwrap() == bytes));
-    assert!(began.elapsed() >= Duration::from_secs(13), "only eight are under way at once");
+    assert!(began.elapsed() >= Duration::from_secs(13));
+    assert!(begun.iter().min() <= Some(&(8 * bytes.len())), "only eight may be under way at once");
+}
+
+#[tokio::test]
+async fn a_look_up_at_the_bucket_does_not_wait_for_the_small_reads_of_a_scan() {
+    let (bucket, bytes) = (Memory::new(), noise(BYTES));
+    let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
+    let id = cluster.store_segment(None, &bytes).await;
+    until("it is evicted", || cluster.file(id).copies.is_empty()).await;
+    bucket.set(Fault::Narrow(2_000_000));
+    let (file, read_before) = (cluster.file(id), bucket.bytes_read());
+    let mut scan = tokio::task::JoinSet::new();
+    for _ in 0..200 {
+        let (store, file) = (cluster.store("n1").clone(), file.clone());
+        let read = async move { store.read(&file, 0..150_000).await };
+        store::in_background(async { scan.spawn(store::with_callers_rank(read)) }).await;
+    }
+    scan.join_next().await;
+    assert!(cluster.store("n1").read(&file, 200_000..200_100).await.unwrap() == bytes[200_000..200_100]);
+    let begun = (bucket.bytes_read() - read_before) / 150_000;
+    assert!(begun < 100, "it came after {begun} reads");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_refill_lists_its_copies_as_it_goes() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::of_beside(&["n1", "n2"], bucket.archive(), Some(0)).await;
+    for nth in 0..60 {
+        cluster.store_index("n1", noise(BYTES + nth)).await;
+    }
+    until("all are evicted", || cluster.view().inventory().uncached.len() == 60).await;
+    bucket.set(Fault::Narrow(1_000_000));
+    for name in ["n1", "n2"] {
+        cluster.kill(name).await;
+        cluster.unmount(name);
+    }
+    cluster.list_as_down("n2");
+    cluster.set_cache(None);
+    cluster.start("n1").await;
+    let absent = || cluster.view().inventory().uncached.len();
+    until("some are fetched", || absent() < 60).await;
+    assert!(absent() > 0, "all waited for the last");
 }
 
 /// On one thread, a pause of the entry is one of the reads too, so it does not raise their count.
@@ -492,6 +535,36 @@ async fn a_pack_with_an_earlier_file_of_entries_is_kept() {
     })
     .await;
     assert!(packs.iter().all(|pack| bucket.contains(pack)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_of_the_registers_pass_over_a_store_whose_cache_they_would_overrun() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::of_beside(&["a1", "b1"], bucket.archive(), None).await;
+    cluster.set_cache(Some(100_000));
+    cluster.start("c1").await;
+    cluster.set_cache(None);
+    cluster.start("a2").await;
+    until("all have told their room", || cluster.view().nodes.iter().filter_map(|it| it.capacity_bytes).count() == 4)
+        .await;
+    for writer in ["a1", "b1", "c1"] {
+        let grant = Grant::acquire(cluster.ledger_of(writer), Some(Task::Workpapers)).await.unwrap();
+        let files = cluster.store(writer).put(vec![(grant.next_name(), noise(150_000))], Priority::Bulk).await.unwrap();
+        assert!(files[0].copies.len() == 3 && !nodes_of(&files[0]).contains(&"c1"), "{:?}", nodes_of(&files[0]));
+        grant.release().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_knows_beforehand_that_the_archive_takes_none_of_its_writes() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    for fault in [Fault::Gone, Fault::Full] {
+        bucket.set(fault);
+        assert!(cluster.store("n1").check_archive().await.is_err(), "{fault:?}");
+    }
+    bucket.set(Fault::None);
+    cluster.store("n1").check_archive().await.unwrap();
 }
 
 /// Nothing tells it from a pack that the record listed before its end was cut off, which may be the only copy of some blocks.
