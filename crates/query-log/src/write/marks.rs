@@ -164,7 +164,7 @@ impl Marks {
     pub(super) async fn tell_witnesses(&self, links: &Links) {
         let (mut calls, mut under_way, mut next) = (FuturesUnordered::new(), BTreeSet::new(), Instant::now());
         let tell = async |node: NodeName, witness: Witness| {
-            (links.call(&node, &witness, links.timeouts.write).await.flatten(), node, witness)
+            (links.call(&node, &witness, links.timeouts.announcement()).await.flatten(), node, witness)
         };
         loop {
             let news = tokio::select! {

@@ -5,6 +5,7 @@
 mod holders;
 mod marks;
 mod outgoing;
+mod patience;
 mod retractions;
 mod task;
 
@@ -74,7 +75,7 @@ impl Writer {
         let (waiter, counted) = oneshot::channel();
         self.queue.send(Message::Line(line, Some(waiter))).ok();
         let stream = counted.await.context("the node is stopping")??;
-        let announced = tokio::time::timeout(self.links.timeouts.write, self.marks.await_announcement(stream));
+        let announced = tokio::time::timeout(self.links.timeouts.announcement(), self.marks.await_announcement(stream));
         announced.await.context("the query log reaches neither the archive nor most of the voters")
     }
 

@@ -3,7 +3,9 @@
 use super::holders::{self, HOLDERS, SHUNNED, Troubles};
 use super::marks::Marks;
 use super::outgoing::Outgoing;
+use super::patience::Patience;
 use super::{Message, Sealed, Waiter};
+use crate::WRITE_TIMEOUT;
 use crate::links::Links;
 use crate::spool::{Append, Refusal};
 use crate::stream::{Header, Holder, StreamId};
@@ -68,12 +70,14 @@ pub(super) struct Task {
     calls: FuturesUnordered<BoxFuture<'static, Reply>>,
     sealings: VecDeque<Sealing>,
     troubles: Troubles,
+    patience: Patience,
 }
 
 impl Task {
     pub fn new(links: Arc<Links>, marks: Arc<Marks>, has_long_lines: bool) -> Self {
         let (last_line, pending, current, earlier, calls, sealings, troubles) = Default::default();
         Self {
+            patience: Patience::new(links.timeouts),
             links,
             marks,
             has_long_lines,
@@ -148,7 +152,10 @@ impl Task {
 
     /// Starts a stream with the pending lines.
     fn open(&mut self, holders: Vec<Holder>) {
-        let header = Header { node: self.links.name().clone(), opened: self.links.clock.now(), holders };
+        // If the stream is lost, the time that is named begins `WRITE_TIMEOUT` before its opening. That must cover each line.
+        let waited = self.pending.front().map_or(Duration::ZERO, |line| line.since.elapsed());
+        let opened = self.links.clock.now() - waited.saturating_sub(WRITE_TIMEOUT);
+        let header = Header { node: self.links.name().clone(), opened, holders };
         let mut stream = Outgoing::new(self.next_stream, header);
         self.next_stream.number += 1;
         self.pending.iter().for_each(|line| stream.push(line.serial, line.bytes.clone()));
@@ -183,9 +190,11 @@ impl Task {
             Err(why) => Some(why).inspect(|_| self.troubles.note(&node, false)),
         };
         let has_failed = failure.is_some();
+        let took = stream.links[nth].call.as_ref().expect("a reply follows a call").time.elapsed();
         let last = stream.note_reply(nth, failure.map(|why| format!("{node}: {why}")));
         self.marks.update(id, &stream.mark, !has_failed);
         while let Some(line) = self.pending.pop_front_if(|line| Some(line.serial) <= last) {
+            self.patience.note_count(took);
             line.waiter.map(|waiter| waiter.send(Ok(id)));
         }
         if is_current && is_sealed {
@@ -196,7 +205,7 @@ impl Task {
     }
 
     fn tick(&mut self) {
-        while let Some(line) = self.pending.pop_front_if(|line| line.since.elapsed() >= self.links.timeouts.write) {
+        while let Some(line) = self.pending.pop_front_if(|line| self.patience.has_ended_for(line.since)) {
             line.waiter.map(|waiter| waiter.send(Err(anyhow!("fewer than two nodes wrote the query log in time"))));
         }
         self.current.iter_mut().for_each(Outgoing::catch_up);
@@ -215,23 +224,27 @@ impl Task {
     /// Opens another stream if that would have better holders.
     fn review_holders(&mut self) {
         let Some(stream) = &self.current else { return };
-        for (nth, link) in stream.links.iter().enumerate() {
-            if link.call.as_ref().is_some_and(|call| call.time.elapsed() >= self.links.timeouts.slow_holder) {
-                self.troubles.note(stream.holder(nth), false);
-            }
+        let calls = || stream.links.iter().enumerate().filter_map(|(nth, link)| Some((nth, link.call.as_ref()?.time)));
+        // However slow the last calls were, so the stream that follows a round tries other holders.
+        for (nth, _) in calls().filter(|(_, sent)| sent.elapsed() >= self.links.timeouts.slow_holder) {
+            self.troubles.note(stream.holder(nth), false);
         }
+        let has_slow_holder = calls().any(|(_, sent)| self.patience.is_slow(sent));
         let old = &stream.mark.header.holders;
         let is_fresh = |holder: &Holder| self.troubles.has_none(&holder.node, SHUNNED);
         let is_kept = |holder: &Holder| {
             old.iter().zip(&stream.links).any(|(it, link)| it.node == holder.node && link.failure.is_none())
         };
         let is_outdated = holders::are_outdated(&self.links.ledger.view(), old, &self.troubles);
-        if !is_outdated && old.len() == HOLDERS && old.iter().all(|holder| is_fresh(holder) && is_kept(holder)) {
+        if !is_outdated && !has_slow_holder && old.len() == HOLDERS && old.iter().all(is_kept) {
             return;
         }
         let new = self.choose();
         let may_retry = |holder: &Holder| !is_kept(holder) && self.troubles.has_none(&holder.node, RETRY_PAUSE);
         if is_outdated || new.iter().any(|holder| is_fresh(holder) && !is_kept(holder)) {
+            if has_slow_holder {
+                self.patience.note_replacement();
+            }
             self.replace_current(new);
         } else if !stream.is_viable() && new.iter().any(may_retry) {
             let failures = Vec::from_iter(stream.links.iter().filter_map(|link| link.failure.clone())).join("; ");
@@ -255,6 +268,7 @@ impl Task {
         while let Some(sealing) = self.sealings.pop_front_if(is_due) {
             let streams = std::mem::take(&mut self.earlier).into_iter().chain(self.current.take());
             streams.for_each(|stream| self.end(stream, false));
+            self.patience.note_cut();
             sealing.reply.send((self.next_stream, self.marks.all())).ok();
         }
         if self.current.is_none() && !self.pending.is_empty() {

@@ -2,14 +2,16 @@
 
 use crate::rig::{Cluster, PATIENT, USUAL_MARKS, eventually, info};
 use anyhow::Result;
+use futures::FutureExt;
 use jiff::Timestamp;
 use ledger::Roles;
 use net::{Call, Routes};
 use parking_lot::Mutex;
 use query_log::Timeouts;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The call that asks for a place in a batch.
 #[derive(Serialize, Deserialize)]
@@ -99,4 +101,55 @@ async fn known_issue_each_question_after_a_quiet_spell_costs_a_write() {
         eventually("its stream's end", async || last_marks().await >= ended).await;
     }
     assert!(cluster.nodes[&1].archive.requests() - first >= asked);
+}
+
+/// The start of the call that gives a holder lines: the writer and the number of its stream.
+#[derive(Serialize, Deserialize)]
+struct Append(u64, u64);
+
+impl Call for Append {
+    const NAME: &'static str = "query-log/append";
+    type Reply = Result<(), ()>;
+}
+
+/// `n0` alone has a real spool. So many more holders take `sync` for each call. Also gives the streams that those were sent.
+async fn with_slow_holders(timeouts: Timeouts, holders: usize, sync: Duration) -> Result<(Cluster, Streams)> {
+    let (cluster, streams) = (Cluster::with(timeouts, " ").await?, Streams::default());
+    for name in (0..holders).map(|nth| format!("slow{nth}")) {
+        let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&name));
+        let streams = streams.clone();
+        routes.handle(move |Append(_, number)| {
+            streams.lock().insert(number);
+            tokio::time::sleep(sync).map(Ok)
+        });
+        routes.serve(listener, &cluster.credentials)?;
+        cluster.ledger.join(info(&name, address, Roles { ledger: false, ..Roles::ALL }));
+    }
+    Ok((cluster, streams))
+}
+
+type Streams = Arc<Mutex<BTreeSet<u64>>>;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_waits_for_one_slow_sync_and_then_for_its_own_is_written() -> Result<()> {
+    let write = Duration::from_secs(20);
+    let (cluster, streams) = with_slow_holders(Timeouts { write, ..PATIENT }, 2, write * 11 / 20).await?;
+    let behind = async {
+        eventually("the first call", async || !streams.lock().is_empty()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.ask(0, "behind").await
+    };
+    tokio::try_join!(cluster.ask(0, "first"), behind).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_does_not_try_every_node_when_all_have_slow_syncs() -> Result<()> {
+    let slow_holder = Timeouts::USUAL.slow_holder;
+    let (cluster, streams) = with_slow_holders(Timeouts { slow_holder, ..PATIENT }, 40, 15 * slow_holder).await?;
+    let began = Instant::now();
+    cluster.ask(0, "first").await?;
+    cluster.ask(0, "second").await?;
+    let (doublings, streams) = (began.elapsed().div_duration_f64(slow_holder).log2(), streams.lock().len());
+    assert!(streams as f64 <= 1.0 + doublings, "{streams} streams in {:?}", began.elapsed());
+    Ok(())
 }
