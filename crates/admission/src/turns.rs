@@ -7,10 +7,13 @@
 //! A burst and a flood begin alike, so both are queued at first. A flood shows by going on when it is refused. Its backlog
 //! is then dropped, oldest first: answering that would make every answer late.
 //!
-//! Turns that share too few cores, or too narrow a link, all end late. So while a crowd is being refused, brief
-//! work gets only the turns that are likely to end soon.
+//! Where work should be brief, users *overload* the node if they flood it or are part of a crowd that is being refused. They then
+//! get only the turns that are likely to end soon, and next to no queue. Their late turns beyond those are [shed](Turn::shed).
+
+mod narrowing;
 
 use crate::Busy;
+use narrowing::{DEADLINE, Narrowing};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -30,10 +33,10 @@ const FLOOD_REFUSED_PART: f64 = 0.5;
 const SOON: Duration = Duration::from_secs(4);
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
-/// A turn that has run for longer is costly by itself, and keeps nobody of a crowd waiting.
-const LONG: Duration = Duration::from_secs(60);
-/// However slowly its turns end, a crowd gets this part of the least.
-const CROWD_DIVISOR: usize = 8;
+/// However slowly their turns end, those who overload the node get this part of the least.
+const NARROWEST_DIVISOR: usize = 16;
+/// How often a turn that is past its deadline asks whether it may go on.
+const SHED_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -67,12 +70,17 @@ struct State {
     active: BTreeMap<String, Queue>,
     idle: HashMap<String, Queue>,
     tickets: u64,
-    /// When each running turn began, by ticket.
-    began: BTreeMap<u64, Instant>,
-    /// The turns of a crowd. One that ends late leaves one fewer than were running, and one that is prompt adds one.
-    width: Option<usize>,
-    /// The last few users who were refused because of a crowd, each once, the latest first.
-    crowded_out: VecDeque<(String, Instant)>,
+    /// The last few users who were refused, each once, the latest first.
+    refused: VecDeque<(String, Instant)>,
+    overload: Option<Overload>,
+}
+
+struct Overload {
+    narrowing: Narrowing,
+    /// When it last showed. It is over [`SOON`] after that.
+    seen: Instant,
+    /// The same for a crowd.
+    crowd_seen: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -95,12 +103,17 @@ struct Queue {
     waiting: BTreeMap<u64, Waiter>,
     /// Those that have passed [`Turns::arrive`] and have yet to ask for a turn.
     arriving: usize,
+    /// When each running turn began, by ticket.
+    began: BTreeMap<u64, Instant>,
+    /// Whether its user did at the last arrival.
+    floods: bool,
 }
 
 struct Waiter {
     /// It is refused if this is dropped.
     start: oneshot::Sender<()>,
     may_be_refused: bool,
+    since: Instant,
 }
 
 /// Counts against its user's queue until it is dropped, which is just before its request asks for a turn.
@@ -114,9 +127,13 @@ pub struct Turn {
     turns: Turns,
     user: String,
     ticket: u64,
-    /// Until it has been told whether it runs.
-    start: oneshot::Receiver<()>,
-    is_running: bool,
+    asked: Instant,
+}
+
+/// Its turn runs again when it is dropped, without waiting.
+pub struct Paused<'a> {
+    turn: &'a Turn,
+    ran: Duration,
 }
 
 impl Recent {
@@ -130,11 +147,6 @@ impl Recent {
 }
 
 impl Load {
-    fn end_one(&mut self) {
-        self.running -= 1;
-        self.ended.add_one();
-    }
-
     fn limit(&self, limits: &Limits) -> usize {
         ((self.ended.count() * RUNNING_PART) as usize).clamp(limits.least, limits.most)
     }
@@ -151,6 +163,21 @@ impl Load {
 
     fn has_standing_queue(&self) -> bool {
         self.queued_since.is_some_and(|since| since.elapsed() >= WINDOW)
+    }
+}
+
+impl Overload {
+    /// Whether the user of a queue is one of those who cause it.
+    fn includes(&self) -> impl Fn(&Queue) -> bool + Copy + use<> {
+        let is_crowd = self.crowd_seen.is_some_and(|seen| seen.elapsed() < SOON);
+        move |queue| is_crowd || queue.floods
+    }
+
+    /// How many more turns those may have.
+    fn free_turns(&self, active: &BTreeMap<String, Queue>) -> usize {
+        let (includes, oldest) = (self.includes(), Instant::now().checked_sub(self.narrowing.longest()));
+        let running = active.values().filter(|queue| includes(queue)).flat_map(|queue| queue.began.values());
+        self.narrowing.width().saturating_sub(running.filter(|&&began| Some(began) > oldest).count())
     }
 }
 
@@ -172,29 +199,91 @@ impl State {
             self.idle.extend(self.active.remove_entry(user));
         }
         let (limit, users) = (self.all.limit(limits), self.active.len());
+        self.overload.take_if(|overload| overload.seen.elapsed() >= SOON);
+        let includes = self.overload.as_ref().map(Overload::includes);
+        let overloads = |queue: &Queue| includes.is_some_and(|includes| includes(queue));
+        let mut narrowed = self.overload.as_ref().map_or(0, |overload| overload.free_turns(&self.active));
         loop {
-            let may_start =
-                |queue: &&mut Queue| !queue.waiting.is_empty() && queue.load.may_add(&self.all, limit, users, limits);
+            let may_start = |queue: &&mut Queue| {
+                !queue.waiting.is_empty()
+                    && (narrowed > 0 || !overloads(queue))
+                    && queue.load.may_add(&self.all, limit, users, limits)
+            };
             let place = |queue: &&mut Queue| (queue.load.running, queue.waiting.keys().next().copied());
             let Some(queue) = self.active.values_mut().filter(may_start).min_by_key(place) else { break };
             queue.load.running += 1;
             self.all.running += 1;
             let (ticket, waiter) = queue.waiting.pop_first().expect("it may start");
-            self.began.insert(ticket, Instant::now());
+            narrowed -= usize::from(overloads(queue));
+            queue.began.insert(ticket, Instant::now());
             waiter.start.send(()).ok();
         }
         self.active.values_mut().for_each(|queue| queue.load.note_queue(queue.waiting.is_empty()));
         self.all.note_queue(self.active.values().all(|queue| queue.waiting.is_empty()));
     }
 
-    /// Whether a crowd is being refused, and has as many turns as can be expected to end soon.
-    fn is_saturated(&self, limits: &Limits) -> bool {
-        let lately = self.crowded_out.iter().filter(|(_, at)| at.elapsed() < SOON);
-        let is_overloaded = limits.is_brief && lately.count() >= limits.crowd;
-        let room = limits.least.div_ceil(CROWD_DIVISOR).max(self.width.unwrap_or(usize::MAX));
-        is_overloaded
-            && self.all.running >= room
-            && self.began.values().filter(|it| it.elapsed() < LONG).count() >= room
+    /// Gives when the turn began, if it was running.
+    fn stop(&mut self, user: &str, ticket: u64) -> Option<Instant> {
+        let queue = self.queue(user);
+        let began = queue.began.remove(&ticket)?;
+        queue.load.running -= 1;
+        self.all.running -= 1;
+        Some(began)
+    }
+
+    fn note_end(&mut self, user: &str, began: Instant) {
+        self.all.ended.add_one();
+        let (running, includes) = (self.all.running, self.overload.as_ref().map(Overload::includes));
+        let queue = self.queue(user);
+        queue.load.ended.add_one();
+        if includes.is_some_and(|includes| includes(queue)) {
+            self.overload.iter_mut().for_each(|overload| overload.narrowing.note_end(began, running));
+        }
+    }
+
+    /// Begins an overload or prolongs it, and refuses those of its users' waiters that can no longer be answered in time.
+    fn note_overload(&mut self, is_crowd: bool, limits: &Limits) {
+        let (rate, now) = (self.all.ended.count() / WINDOW.as_secs_f64(), Instant::now());
+        self.overload.take_if(|overload| overload.seen.elapsed() >= SOON);
+        let overload = self.overload.get_or_insert_with(|| Overload {
+            narrowing: Narrowing::begin(rate, limits.least.div_ceil(NARROWEST_DIVISOR)),
+            seen: now,
+            crowd_seen: None,
+        });
+        (overload.seen, overload.crowd_seen) = (now, is_crowd.then_some(now).or(overload.crowd_seen));
+        let (includes, deadline) = (overload.includes(), overload.narrowing.deadline());
+        let is_late = |waiter: &Waiter| now - waiter.since >= deadline;
+        let has_late = |queue: &&mut Queue| includes(queue) && queue.waiting.values().next().is_some_and(is_late);
+        for queue in self.active.values_mut().filter(has_late) {
+            queue.waiting.retain(|_, waiter| !(waiter.may_be_refused && is_late(waiter)));
+        }
+    }
+
+    fn note_refusal(&mut self, user: &str, limits: &Limits) {
+        self.queue(user).load.refused.add_one();
+        self.all.refused.add_one();
+        self.refused.retain(|(name, at)| name != user && at.elapsed() < SOON);
+        self.refused.push_front((user.into(), Instant::now()));
+        self.refused.truncate(limits.crowd);
+        let is_crowd = self.refused.len() >= limits.crowd;
+        if limits.is_brief && (is_crowd || self.queue(user).floods) {
+            self.note_overload(is_crowd, limits);
+        }
+    }
+
+    /// See [`Turn::shed`]. A crowd may come all at once and find turns free, and then it shows only by being late.
+    fn sheds(&mut self, user: &str, ticket: u64, asked: Instant, limits: &Limits) -> bool {
+        let is_late = |queue: &&Queue| queue.began.values().next().is_some_and(|began| began.elapsed() >= SOON);
+        if self.overload.is_none() && self.active.values().filter(is_late).count() > limits.least {
+            self.note_overload(true, limits);
+        }
+        self.overload.take_if(|overload| overload.seen.elapsed() >= SOON);
+        let Some(overload @ Overload { narrowing, .. }) = &self.overload else { return false };
+        let includes = overload.includes();
+        let older = self.active.values().filter(|queue| includes(queue)).flat_map(|queue| queue.began.range(..ticket));
+        self.active.get(user).is_some_and(includes)
+            && asked.elapsed() >= narrowing.deadline()
+            && older.count() >= narrowing.width()
     }
 
     /// Whether `user` would wait behind so many `others` that no turn is to be expected soon.
@@ -213,17 +302,19 @@ impl State {
         // Many users can keep a queue standing, though each has little in it. Costly work may wait, unless that is hopeless.
         let is_crowded =
             self.all.has_standing_queue() && 2 * others >= limits.queue && all_ended >= limits.least as f64;
-        let is_hopeless = self.is_hopeless(user, others, limits) || self.is_saturated(limits);
-        if is_hopeless {
-            self.crowded_out.retain(|(name, _)| name != user);
-            self.crowded_out.push_front((user.into(), Instant::now()));
-            self.crowded_out.truncate(limits.crowd);
-        }
+        let is_hopeless = self.is_hopeless(user, others, limits);
         let free_turns = self.all.limit(limits).saturating_sub(self.all.running);
-        let Queue { load, waiting, arriving } = self.queue(user);
-        let floods =
-            load.refused.count() > load.ended.count() * FLOOD_REFUSED_PART && all_refused > limits.queue as f64;
-        let room = if is_hopeless {
+        let overload = self.overload.as_ref().filter(|overload| overload.seen.elapsed() < SOON);
+        let overload = overload.map(|overload| (overload.includes(), overload.free_turns(&self.active)));
+        let queue = self.queue(user);
+        queue.floods = queue.load.refused.count() > queue.load.ended.count() * FLOOD_REFUSED_PART
+            && all_refused > limits.queue as f64;
+        let narrowed = overload.filter(|(includes, _)| includes(queue)).map(|(_, free)| free);
+        let &mut Queue { ref load, ref mut waiting, arriving, floods, .. } = queue;
+        let room = if let Some(free) = narrowed {
+            let places = (all_ended * FLOOD_WAITING_PART) as usize;
+            (free + places).saturating_sub(others).min(free + places.div_ceil(others + 1))
+        } else if is_hopeless {
             0
         } else if floods || is_crowded || load.has_standing_queue() {
             let part = if floods { FLOOD_WAITING_PART } else { WAITING_PART };
@@ -238,13 +329,12 @@ impl State {
         if waiting.len() + if has_arrived { 0 } else { arriving.saturating_sub(free_turns) } < room {
             return false;
         }
-        load.refused.add_one();
-        if floods && waiting.len() > room + room / 2 {
+        if floods && waiting.len() > room + (room / 2).max(1) {
             let backlog = waiting.len() - room;
             waiting.extract_if(.., |_, waiter| waiter.may_be_refused).take(backlog).for_each(drop);
             self.dispatch(user, limits);
         }
-        self.all.refused.add_one();
+        self.note_refusal(user, limits);
         true
     }
 }
@@ -287,27 +377,64 @@ impl Turns {
     }
 
     async fn enqueue(&self, user: &str, may_be_refused: bool) -> Option<Turn> {
-        let (start, started) = oneshot::channel();
-        let mut turn = {
+        let ((start, started), asked) = (oneshot::channel(), Instant::now());
+        let turn = {
             let mut state = self.0.state.lock();
             state.tickets += 1;
             let ticket = state.tickets;
-            state.queue(user).waiting.insert(ticket, Waiter { start, may_be_refused });
+            state.queue(user).waiting.insert(ticket, Waiter { start, may_be_refused, since: asked });
             state.dispatch(user, &self.0.limits);
-            Turn { turns: self.clone(), user: user.into(), ticket, start: started, is_running: false }
+            Turn { turns: self.clone(), user: user.into(), ticket, asked }
         };
-        turn.is_running = (&mut turn.start).await.is_ok();
-        turn.is_running.then_some(turn)
+        started.await.ok().map(|()| turn)
     }
 }
 
 impl Turn {
+    /// Returns if its work must be given up: it is late, and its user overloads the node with more turns than can end soon.
+    ///
+    /// The oldest of those go on, however long they take.
+    pub fn shed(&self) -> impl Future<Output = Busy> + use<> {
+        let (turns, user, ticket, asked) = (self.turns.clone(), self.user.clone(), self.ticket, self.asked);
+        async move {
+            let Shared { what, limits, state } = &*turns.0;
+            if !limits.is_brief {
+                return std::future::pending().await;
+            }
+            tokio::time::sleep_until(asked + DEADLINE).await;
+            while !state.lock().sheds(&user, ticket, asked, limits) {
+                tokio::time::sleep(SHED_INTERVAL).await;
+            }
+            Busy(format!("it has more {what} than it can answer in time"))
+        }
+    }
+
+    /// Lets another run meanwhile. For a wait that costs the node nothing.
+    pub fn pause(&mut self) -> Paused<'_> {
+        let mut state = self.turns.0.state.lock();
+        let ran = state.stop(&self.user, self.ticket).map_or(Duration::ZERO, |began| began.elapsed());
+        state.dispatch(&self.user, &self.turns.0.limits);
+        Paused { turn: self, ran }
+    }
+
     /// Lets others run until `other` is done, and then waits for a turn again.
     pub async fn give_way_during<T>(self, other: impl Future<Output = T>) -> (Self, T) {
         let (turns, user) = (self.turns.clone(), self.user.clone());
         drop(self);
         let outcome = other.await;
         (turns.wait(&user).await, outcome)
+    }
+}
+
+impl Drop for Paused<'_> {
+    fn drop(&mut self) {
+        let Turn { turns, user, ticket, .. } = self.turn;
+        let mut state = turns.0.state.lock();
+        state.all.running += 1;
+        let queue = state.queue(user);
+        queue.load.running += 1;
+        queue.began.insert(*ticket, Instant::now() - self.ran);
+        state.dispatch(user, &turns.0.limits);
     }
 }
 
@@ -320,176 +447,13 @@ impl Drop for Arrival {
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut state = self.turns.0.state.lock();
-        let queue = state.queue(&self.user);
-        queue.waiting.remove(&self.ticket);
-        if self.is_running || self.start.try_recv().is_ok() {
-            queue.load.end_one();
-            state.all.end_one();
-        }
-        if let Some(began) = state.began.remove(&self.ticket) {
-            let narrower = state.width.map_or(usize::MAX, |width| width.saturating_sub(1)).min(state.all.running);
-            state.width = if began.elapsed() > SOON { Some(narrower) } else { state.width.map(|width| width + 1) };
+        state.queue(&self.user).waiting.remove(&self.ticket);
+        if let Some(began) = state.stop(&self.user, self.ticket) {
+            state.note_end(&self.user, began);
         }
         state.dispatch(&self.user, &self.turns.0.limits);
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use futures::{FutureExt, future::join_all};
-    use tokio::{sync::Semaphore, time::sleep};
-
-    const LIMITS: Limits =
-        Limits { least: 4, most: 64, queue: 16, crowd: 8, patience: Duration::from_secs(8), is_brief: true };
-
-    /// For each question of a steady stream: whether it was answered, and how long that or its refusal took.
-    async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u64) -> Vec<(bool, Duration)> {
-        let one = async |nth| {
-            sleep(Duration::from_secs(1) * nth / rate).await;
-            let asked = Instant::now();
-            let Ok(_turn) = turns.admit(user).await else { return (false, asked.elapsed()) };
-            for _ in 0..cost_ms / 10 {
-                let _core = cores.acquire().await;
-                sleep(Duration::from_millis(10)).await;
-            }
-            (true, asked.elapsed())
-        };
-        join_all((0..30 * rate).map(one)).await
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn ten_times_the_capacity_is_refused_at_once_and_another_user_hardly_waits() {
-        for cost_ms in [20, 1000] {
-            let (turns, cores, capacity) = (Turns::new("questions", LIMITS), Semaphore::new(2), 2000 / cost_ms as u32);
-            let (flood, other) =
-                tokio::join!(ask(&turns, &cores, "ann", 10 * capacity, cost_ms), ask(&turns, &cores, "bob", 2, 10));
-            assert!(other.iter().all(|&(answered, took)| answered && took < Duration::from_millis(300)), "{other:?}");
-            let settled = &flood[flood.len() / 2..];
-            let answers = settled.iter().filter(|(answered, _)| *answered).count();
-            let slow_refusals = settled.iter().filter(|(answered, took)| !answered && !took.is_zero()).count();
-            assert!(answers as f64 >= 0.9 * 15.0 * f64::from(capacity), "{answers} answers at {cost_ms} ms");
-            assert!(slow_refusals <= settled.len() / 50, "{slow_refusals} slow refusals at {cost_ms} ms");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn work_that_only_waits_gets_more_turns_and_a_burst_is_queued() {
-        let (turns, cores) = (Turns::new("questions", LIMITS), Semaphore::new(1000));
-        assert!(ask(&turns, &cores, "ann", 200, 100).await.iter().all(|(answered, _)| *answered));
-        let one = async |_| {
-            turns.admit("bob").then(async |turn| (sleep(Duration::from_millis(10)).await, turn).1).await.is_ok()
-        };
-        assert!(join_all((0..1200).map(one)).await.into_iter().all(|answered| answered));
-    }
-
-    /// A question keeps its turn while its entry in the query log is synced.
-    #[tokio::test(start_paused = true)]
-    async fn known_issue_questions_that_only_wait_for_slow_syncs_are_refused_as_costly() {
-        let (turns, cores) = (Turns::new("questions", Limits { least: 16, most: 256, ..LIMITS }), Semaphore::new(1000));
-        let replies = ask(&turns, &cores, "ann", 33, 2000).await;
-        let answers = replies.iter().filter(|(answered, _)| *answered).count();
-        assert!(answers < replies.len() / 2, "{answers} of {}", replies.len());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn arrivals_fill_a_standing_queue_before_they_wait_in_it() {
-        let turns = Turns::new("questions", Limits { least: 1, most: 1, ..LIMITS });
-        let (_running, mut waiting) = (turns.wait("ann").await, Box::pin(turns.wait("ann")));
-        assert!((&mut waiting).now_or_never().is_none());
-        sleep(WINDOW).await;
-        let mut arrivals: Vec<_> = (0..100).flat_map(|_| turns.arrive("ann")).collect();
-        assert_eq!(arrivals.len(), LIMITS.queue - 1);
-        arrivals.pop();
-        assert!(turns.arrive("ann").is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_waiter_who_leaves_takes_no_turn() {
-        let turns = Turns::new("questions", Limits { least: 1, most: 1, ..LIMITS });
-        let first = turns.wait("ann").await;
-        assert!(turns.wait("ann").now_or_never().is_none());
-        assert!(turns.admit("ann").await.is_err());
-        assert!(turns.wait("bob").now_or_never().is_some());
-        let (_first, second) = first.give_way_during(async { turns.wait("ann").now_or_never().is_some() }).await;
-        assert!(second);
-    }
-
-    /// Each of `users` asks once, for `seconds` of one of two cores. They arrive at `rate` a second.
-    async fn crowd(users: u32, rate: u32, seconds: u64) -> Vec<(bool, Duration)> {
-        let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
-        let one = async |nth: u32| {
-            sleep(Duration::from_secs(1) * nth / rate).await;
-            let asked = Instant::now();
-            let Ok(_turn) = turns.admit(&nth.to_string()).await else { return (false, asked.elapsed()) };
-            let (waited, _core) = (asked.elapsed(), cores.acquire().await);
-            sleep(Duration::from_secs(seconds)).await;
-            (true, waited)
-        };
-        join_all((0..users).map(one)).await
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn costly_questions_of_many_users_are_answered_or_refused_at_once() {
-        let replies = crowd(1200, 20, 1).await;
-        let settled = &replies[replies.len() / 2..];
-        let answers = settled.iter().filter(|(answered, _)| *answered).count();
-        let slow_refusals = settled.iter().filter(|(answered, waited)| !answered && !waited.is_zero()).count();
-        assert!(answers >= 54 && slow_refusals == 0, "{answers} answers and {slow_refusals} slow refusals");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers() {
-        let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
-        let one = async |nth: u32| {
-            sleep(Duration::from_millis(100) * nth).await;
-            let asked = Instant::now();
-            let _turn = turns.admit(&nth.to_string()).await.ok()?;
-            for _ in 0..20 {
-                let _core = cores.acquire().await;
-                sleep(Duration::from_millis(100)).await;
-            }
-            Some(asked.elapsed())
-        };
-        // The second minute has cores for 60.
-        let answers = Vec::from_iter(join_all((0..1200).map(one)).await.into_iter().skip(600).flatten());
-        assert!(answers.len() >= 54 && answers.iter().all(|took| took.as_secs() < 15), "{answers:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_crowd_keeps_nobody_from_a_turn_that_is_free() {
-        let (turns, users) =
-            (Turns::new("questions", Limits { least: 16, ..LIMITS }), ["a", "b", "c", "d", "e", "f", "g", "h"]);
-        let mut crowd = Vec::from_iter(users.iter().cycle().take(40).map(|user| Box::pin(turns.wait(user))));
-        let _held = Vec::from_iter(crowd.iter_mut().map(|waiting| waiting.now_or_never()));
-        sleep(WINDOW).await;
-        assert!(turns.admit("bob").await.is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn known_issue_the_least_turns_are_given_however_late_that_makes_each_answer() {
-        let began = Instant::now();
-        assert_eq!(crowd(32, 20, 2).await, [(true, Duration::ZERO); 32]);
-        assert_eq!(began.elapsed().as_secs(), 32);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_of_many_users_is_answered_if_turns_come_free_in_time() {
-        assert!(crowd(48, 20, 1).await.iter().all(|(answered, _)| *answered));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_flood_of_one_user_or_of_many_gets_the_capacity_in_prompt_answers() {
-        for users in [1, 5, 20, 100, 1000] {
-            let (turns, cores) = (Turns::new("questions", LIMITS), Semaphore::new(2));
-            let floods = (0..users).map(async |nth| {
-                sleep(Duration::from_millis(nth.into())).await;
-                ask(&turns, &cores, &nth.to_string(), 1000 / users, 20).await
-            });
-            let replies = join_all(floods).await.concat();
-            let late = replies.iter().filter(|(_, took)| *took > 3 * WINDOW / 2).count();
-            let prompt = replies.iter().filter(|&&(answered, took)| answered && took < WINDOW).count();
-            assert!(prompt >= 2700 && late < 300, "{prompt} prompt answers and {late} late replies for {users} users");
-        }
-    }
-}
+mod tests;

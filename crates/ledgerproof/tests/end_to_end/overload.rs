@@ -3,11 +3,13 @@
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use harness::bench::{SAMPLED_WALLETS, history_oracle, overload};
+use harness::process::run;
 use harness::wait::{require, until};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use serde_json::{Value, json};
+use std::{process::Command, time::Duration};
 
 #[derive(Parser)]
 struct Parsed {
@@ -31,6 +33,24 @@ async fn a_flood_of_lists_is_refused_and_leaves_the_others_their_answers() -> Re
     let (list, _) = tokio::join!(bob.get("/v1/funds", &[]), replies.take(400).count());
     assert!(list?.ok()?["funds"].as_array().unwrap().len() >= 20_000);
     Ok(())
+}
+
+/// The last node is alone in its zone, so each entry of the query log waits for its disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_that_only_wait_for_slow_syncs_are_all_answered() -> Result<()> {
+    let nodes = ["workers=1,zone=a", "workers=1,zone=a", "workers=1,zone=a", "roles=query,zone=b"];
+    let mut world = World::new(SMALL_CHAIN, &nodes).await?;
+    let (library, source) = (world.turn.site.dir.join("slow_syncs.so"), "../consensus/tests/slow_syncs/mod.rs");
+    run(Command::new("rustc").args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library))?;
+    let slowed = ["env", &format!("LD_PRELOAD={}", library.display()), "SLOW_SYNC_MS=2000", "LEDGERPROOF_CORES=2"];
+    world.cluster.nodes[3].process.wrap(slowed.map(String::from).into());
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    let slow = world.cluster.clients.last().unwrap().with_timeout(Duration::from_secs(120));
+    let question = [("wallet", format!("0x{:040x}", 7)), ("at", "0".into())];
+    let ask = async || slow.get("/v1/holdings", &question).await?.ok();
+    until("a first answer", ask).await?;
+    try_join_all((0..100).map(|_| ask())).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tokio::sync::Notify;
 
 /// Questions of one kind that may run at once for each core, however long they take and however short.
 const TURNS: (usize, usize) = (4, 64);
@@ -168,6 +169,8 @@ pub struct Pass {
     meters: Arc<Mutex<Vec<Meter>>>,
     /// That of the first view that was confirmed for it.
     revision: Arc<OnceLock<Revision>>,
+    /// Told when it has its turn.
+    started: Arc<Notify>,
 }
 
 /// A request's place in its queue, until it asks for its turn. It is among the request's extensions too.
@@ -196,6 +199,16 @@ impl Pass {
     /// For a request that only waits from now on.
     pub fn end_turn(&self) {
         drop(self.admitted.lock().as_mut().map(|admitted| admitted.turn.take()));
+    }
+
+    /// See [`Turn::shed`].
+    async fn shed(&self) -> Busy {
+        self.started.notified().await;
+        let shed = self.admitted.lock().as_ref().and_then(|admitted| admitted.turn.as_ref()).map(Turn::shed);
+        match shed {
+            Some(shed) => shed.await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Keeps the meter's charge until the reply has been made, or streamed.
@@ -248,7 +261,7 @@ pub fn check_queue<B>(
     admitted.inspect_err(|busy| turn_away(node, name, (request.method(), request.uri()), busy))
 }
 
-/// Waits for the request's turn, which lasts until its reply begins, or a large one has been sent.
+/// Waits for the request's turn, which lasts until its reply is made, or a large one has been sent.
 pub async fn take_turn(node: &Node, parts: &Parts, Caller { user, view }: &Caller) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
     pass.revision.get_or_init(|| view.revision);
@@ -265,6 +278,7 @@ pub async fn take_turn(node: &Node, parts: &Parts, Caller { user, view }: &Calle
             node.engine.memory(&user.name).try_hold(0)?;
         }
         pass.admitted.lock().as_mut().into_iter().zip([turn]).for_each(|(admitted, turn)| admitted.turn = Some(turn));
+        pass.started.notify_one();
     }
     Ok(())
 }
@@ -316,23 +330,28 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         response = handled => response,
         error = revoked => ApiError::from(error).into_response(),
         busy = ended => ApiError::from(busy).into_response(),
+        busy = pass.shed() => ApiError::from(busy).into_response(),
     };
     // A change that is made from what was read names this, and so undoes none that came in between.
     if let Some(revision) = pass.revision.get().filter(|_| only_reads) {
         response.headers_mut().insert(LEDGER_REVISION, revision.0.into());
     }
-    let sending = match entry.record(&mut response, PART_BYTES).await {
-        Ok(sending) => sending,
-        Err(error) => return error.into_response(),
+    let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else {
+        return entry.record(&mut response, PART_BYTES).await.map_or_else(IntoResponse::into_response, |_| response);
     };
-    let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
     let owner = node.engine.memory(&user.name);
     let unread = owner.hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
     // Much of a large reply's work is still to do. Were the next begun now, such replies would pile up behind the turns.
-    let turn = turn
-        .filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES))
-        .map(|turn| admission::spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn))));
+    let mut turn = turn.filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES));
+    // One sync carries any number of entries, so the wait for it takes no turn.
+    let paused = turn.as_mut().map(Turn::pause);
+    let sending = match entry.record(&mut response, PART_BYTES).await {
+        Ok(sending) => sending,
+        Err(error) => return error.into_response(),
+    };
+    drop(paused);
+    let turn = turn.map(|turn| admission::spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn))));
     let meters = if bytes.is_none() { std::mem::take(&mut *pass.meters.lock()) } else { Vec::new() };
     // The reply to a change stands, since that change may be what has ended its sender's token.
     let is_receipt = is_other && !only_reads && bytes.is_some_and(|bytes| bytes <= PART_BYTES as u64);
