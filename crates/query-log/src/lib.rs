@@ -61,7 +61,7 @@ use store::Store;
 use tokio::runtime::Handle;
 use write::Writer;
 
-/// How long an answer waits for the spools.
+/// How long before a stream was opened one of its lines may have come.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How soon a clock that was set is noticed.

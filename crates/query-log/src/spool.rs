@@ -115,14 +115,14 @@ pub(crate) struct Spool {
     /// Whoever adds a line or a mark holds it meanwhile.
     phase: RwLock<Phase>,
     gauge: Gauge,
-    /// A disk hangs if one job has taken so long.
+    /// A disk hangs if one sync takes so long.
     timeout: Duration,
     /// When the folder was made, while that cannot be written there.
     unsaved: Mutex<Option<Timestamp>>,
     /// A copy is taken out of its slot when it is sealed.
     open: Mutex<HashMap<StreamId, Arc<Mutex<Option<OpenCopy>>>>>,
-    /// When each job that is under way began.
-    jobs: Mutex<Vec<Instant>>,
+    /// When each job that is under way began, and how long it may take.
+    jobs: Mutex<Vec<(Instant, Duration)>>,
     /// The next sync would succeed without what the failed one dropped, so no later line counts.
     has_failed_sync: AtomicBool,
     /// Whether it has refused lines for lack of room, since this was last cleared.
@@ -230,20 +230,26 @@ impl Spool {
     /// The same on the caller's thread.
     pub fn run_here<T, E: From<io::Error>>(&self, job: impl FnOnce(&Self) -> Result<T, E>) -> Result<T, E> {
         self.check_hang()?;
-        let began = Instant::now();
-        self.jobs.lock().push(began);
-        let result = job(self);
-        self.jobs.lock().extract_if(.., |job| *job == began).next();
+        // One that writes a file syncs that, and then its folder.
+        self.watched(2 * self.timeout, || job(self))
+    }
+
+    fn watched<T>(&self, limit: Duration, job: impl FnOnce() -> T) -> T {
+        let listed = (Instant::now(), limit);
+        self.jobs.lock().push(listed);
+        let result = job();
+        self.jobs.lock().extract_if(.., |job| *job == listed).next();
         result
     }
 
     fn check_hang(&self) -> io::Result<()> {
-        if self.stall() >= self.timeout { Err(io::Error::other("the disk hangs")) } else { Ok(()) }
+        let hangs = self.jobs.lock().iter().any(|(began, limit)| began.elapsed() >= *limit);
+        if hangs { Err(io::Error::other("the disk hangs")) } else { Ok(()) }
     }
 
     /// How long the oldest job that is under way has taken so far. This does not block.
     pub fn stall(&self) -> Duration {
-        self.jobs.lock().first().map_or(Duration::ZERO, Instant::elapsed)
+        self.jobs.lock().first().map_or(Duration::ZERO, |(began, _)| began.elapsed())
     }
 
     pub fn append(&self, append: &Append) -> Result<(), Refusal> {
@@ -257,7 +263,7 @@ impl Spool {
         copy.file.write_all_at(&append.bytes, append.offset)?;
         (copy.length, copy.used) = (copy.length.max(append.offset + append.bytes.len() as u64), Instant::now());
         if append.syncs {
-            let synced = sync(&copy.file, copy.folder.take());
+            let synced = self.watched(self.timeout, || sync(&copy.file, copy.folder.take()));
             self.note_sync(synced.map_err(durable::failed_sync))?;
         }
         // If the folder was removed or replaced, or a volume was mounted over it, no collector would find these bytes.
