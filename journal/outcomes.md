@@ -11,6 +11,8 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [With slow syncs, idle nodes refused most questions](bugs/slow-syncs-hold-every-turn.md) | Fixed | | `questions_that_only_wait_for_slow_syncs_are_all_answered` |
+| [K249: syncs of 2.8 s failed the query log, and made it sync more](bugs/slow-syncs-fail-the-query-log.md) | Fixed for syncs of up to 10 s | | `an_entry_that_waits_for_one_slow_sync_and_then_for_its_own_is_written` |
 | [A standby with the only folder founded no cluster](bugs/standby-with-the-only-folder.md) | Fixed | | `a_standby_founds_a_new_cluster_if_it_alone_has_its_folder` |
 | [A leader that could not write the record stayed](bugs/leader-that-cannot-record-stays.md) | Fixed | | `a_leader_whose_short_requests_alone_reach_the_archive_hands_over` |
 | [A leader that lost its large packets stayed](bugs/leader-that-loses-large-packets-stays.md) | Fixed | [members-go-by-progress](members-go-by-progress.md) | `a_leader_whose_short_messages_alone_arrive_gives_way` |
@@ -231,7 +233,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | A new ABI waits for the source | Open | | `known_issue_no_sums_are_planned_while_a_range_waits_for_the_source` |
 | A hung first worker stops the close of periods | Open | | `known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing` |
 | A node that is cut from the bucket holds up all sign-offs | Open | | None |
-| With slow syncs, idle nodes refuse most questions | Open | | `known_issue_questions_that_only_wait_for_slow_syncs_are_refused_as_costly` |
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
 | A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
@@ -656,7 +657,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | K146 | Partly fixed by the same change. After a restart under load, W stood for 4 s and not 23. Open: 19% of questions waited over 15 s. Not tried with 46 nodes, or with the bucket stopped | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
 | K147 | Not shown to be fixed. A sum failed once on one machine because reads crowded the bucket, which is fixed. That run was not repeated, and a smaller one passed both before and after | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
 | K149 | Partly fixed. Just after a backfill, 19% of questions had no reply in 15 s, where 45% had none, in one noisy run each. A crowd may now be refused a turn that would have come in time. The locator's merge is unchanged | [late-look-ups-began-again](bugs/late-look-ups-began-again.md), [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_look_up_that_is_late_does_not_begin_again_as_a_wide_query`, `costly_questions_of_many_users_are_answered_or_refused_at_once` |
-| Questions that have a turn are slow in an overload | Partly fixed. With a zone lost for 90 s, 12% had no reply in 15 s, where 27% had none. Open for the first half minute, and for SQL look-ups | [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`, `known_issue_the_least_turns_are_given_however_late_that_makes_each_answer` |
+| Questions that have a turn are slow in an overload | Partly fixed. With a zone lost for 90 s, 12% had no reply in 15 s, where 27% had none. Open for the first half minute, and for SQL look-ups | [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`, `a_crowd_that_finds_turns_free_is_not_left_waiting_for_all_of_them` |
 | K152 | Open, not attempted | [overload](overload.md) | None |
 | K155 | Open at tens of thousands of requests a second, which was not tried. At 500 a second on a debug build, 6% had no reply in 15 s, where 30% had none, in one noisy run each | [overload](overload.md) | None at that rate |
 

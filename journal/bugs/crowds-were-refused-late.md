@@ -18,7 +18,6 @@ For wide queries and uploads the crowd is 64 users, since those are expected to 
 So while eight users are being refused, each turn that takes over 4 s leaves one fewer, and each prompt one adds one. A turn of over a minute does not count, so long questions shut nobody out.
 Three earlier forms failed on virtual time. Starting every crowd with few turns refused a burst that must be answered. Deriving the number from the turns that had ended never came down, since those end in batches. Holding back those who waited already refused them late.
 
-**Open.** The first half minute of an overload is as before, and so is a kind whose questions are partly prompt.
-The questions of a crowd's first 2 s, and those of the eight users, may also still wait out their patience.
+**Later.** That rule left the first half minute of an overload as before, and [another](../prompt-refusals.md) has replaced it.
 
-**Test.** `costly_questions_of_many_users_are_answered_or_refused_at_once` and `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`. `a_burst_of_many_users…` and `a_crowd_keeps_nobody…` guard what must still be answered, and `known_issue_the_least_turns_are_given…` shows what is open.
+**Test.** `costly_questions_of_many_users_are_answered_or_refused_at_once` and `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`. `a_burst_of_many_users…` and `a_crowd_keeps_nobody…` guard what must still be answered.
