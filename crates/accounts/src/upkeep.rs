@@ -232,6 +232,10 @@ impl runs::Index for Upkeep {
         Task::Accounts(family, task)
     }
 
+    fn of_task(task: &Task) -> Option<(Family, RunTask)> {
+        if let &Task::Accounts(family, task) = task { Some((family, task)) } else { None }
+    }
+
     fn change(family: Family, change: RunChange) -> Command {
         Command::Accounts(family, change)
     }

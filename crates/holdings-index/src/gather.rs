@@ -8,7 +8,7 @@ use crate::order::{Detail, Extent, Focus};
 use crate::section::Excerpt;
 use crate::shared::Shared;
 use crate::sums::{self, Stored, Sums};
-use crate::waiting::{Seeks, Waiting};
+use crate::waiting::{Progress, Seeks, Waiting};
 use accounts::{Family, TokenRange, patience::Waits, token_range::finest_of};
 use corvid::{Address, Height, Span};
 use futures::future::try_join_all;
@@ -109,13 +109,22 @@ pub struct Gatherer {
     definitions: Arc<Definitions>,
     shared: Arc<Shared>,
     waits: Waits,
+    progress: Progress,
 }
 
 impl Gatherer {
     pub fn new(accounts: Arc<accounts::Reader>, sums: Arc<Sums>, cache_bytes: u64, limits: Limits) -> Self {
         let definitions = Arc::new(Definitions::new(cache_bytes / 4));
         let shared = Arc::new(Shared::new(accounts.clone(), cache_bytes as usize / 4 * 3, limits.room));
-        Self { accounts, sums, limits, definitions, shared, waits: Waits::new(limits.patience) }
+        Self {
+            accounts,
+            sums,
+            limits,
+            definitions,
+            shared,
+            waits: Waits::new(limits.patience),
+            progress: Progress::default(),
+        }
     }
 
     /// See [`Waiting::view_for`].
@@ -126,7 +135,9 @@ impl Gatherer {
         bound: (Height, DecoderVersion),
     ) -> Result<View, HoldingsError> {
         let (Sums { remote, config, .. }, waits, seeks) = (&*self.sums, &self.waits, self.limits.seeks);
-        Waiting { remote, waits, config, seeks }.view_for(view.clone(), definition, bound).await
+        Waiting { progress: &self.progress, remote, waits, config, seeks }
+            .view_for(view.clone(), definition, bound)
+            .await
     }
 
     pub async fn define(&self, view: &State, names: Vec<Name>) -> Result<Vec<Arc<Definition>>, HoldingsError> {

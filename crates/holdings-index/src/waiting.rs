@@ -6,12 +6,16 @@
 use crate::HoldingsError;
 use crate::definition::{Definition, Key, key_of_fund};
 use crate::sums::{self, Config};
-use accounts::Family;
 use accounts::patience::{Patience, Waited, Waits};
-use corvid::{Height, Span};
+use accounts::{Family, LARGE_SHARD_BITS};
+use corvid::{CHECKPOINT_INTERVAL, Height, Span};
+use ledger::sums::Region;
 use ledger::{DecoderVersion, State, Task, View};
 use locator::Spans;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 use store::Remote;
 
 /// So many members are a crowd if they lack one block, or if one import made them.
@@ -19,6 +23,15 @@ const MANY_MEMBERS: usize = 64;
 
 /// Blocks that have no run yet count as so many runs.
 const RUNS_TO_COME: usize = 8;
+
+/// Background work stands still once it has got no further for so many times a question's own patience.
+const STANDSTILL: u32 = 12;
+
+/// A node remembers the progress towards so many blocks.
+const MOST_WATCHED: usize = 1024;
+
+/// Holes in so many of the last blocks come and go with the tip, whatever becomes of history.
+const TIP_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
 
 /// The size of a direct sum, in wallets times runs. Each such seek takes about 10 µs.
 #[derive(Clone, Copy, Debug)]
@@ -78,18 +91,51 @@ impl Asked {
         holes.chain(self.lacking(view)).map(Span::len).sum()
     }
 
+    fn has_job(&self, view: &State) -> bool {
+        let (member, mut jobs) = (view.sums.number_of(self.key), view.sums.jobs.values());
+        let has =
+            |job: &Region, member| job.family == self.family && job.spans_of(member).any(|it| it.overlaps(self.span));
+        member.is_some_and(|member| jobs.any(|job| has(job, member)))
+    }
+
+    /// It changes when the work that brings sums of `block` gets further. Following the tip does not change it.
+    fn stage(&self, view: &State, block: Height, has_job: bool) -> u64 {
+        let jobs = view.sums.jobs.iter().filter(|(_, job)| job.reaches(Span::single(block)));
+        let (jobs, runs) = (Vec::from_iter(jobs.map(|(id, _)| id)), view.accounts.of(self.family));
+        let unindexed = runs.uncovered(Span::new(0, view.log.frontier.saturating_sub(TIP_BLOCKS))).map(Span::len);
+        let large = runs.merges.iter().filter(|(_, merge)| merge.shape.shard_bits >= LARGE_SHARD_BITS);
+        let of_runs = || (unindexed.sum::<u64>(), Vec::from_iter(large.map(|(id, merge)| (id.0, merge.shards.len()))));
+        jobs::scatter((view.index_generation.0, jobs, (!has_job).then(of_runs)))
+    }
+
     /// Whether its job is open, or waits for runs or for their merges, while some worker is at such work.
     fn is_under_way(&self, view: &State) -> bool {
-        let Some(member) = view.sums.number_of(self.key) else { return false };
-        let (runs, mut jobs) = (view.accounts.of(self.family), view.sums.jobs.values());
-        let is_due = jobs.any(|job| job.family == self.family && job.spans_of(member).any(|it| it.overlaps(self.span)))
-            || runs.by_id.len() > sums::FEW_RUNS
-            || runs.uncovered(self.span).next().is_some();
+        let runs = view.accounts.of(self.family);
+        let awaits_runs = || runs.by_id.len() > sums::FEW_RUNS || runs.uncovered(self.span).next().is_some();
+        let is_due = view.sums.number_of(self.key).is_some() && (self.has_job(view) || awaits_runs());
         is_due && view.leases.iter().any(|it| matches!(it.task, Task::Sums(_) | Task::Accounts(..) | Task::Locate(_)))
     }
 }
 
+/// For each family and first lacking block, with or without a job: the [stage](Asked::stage) that this node last saw, and since when.
+#[derive(Default)]
+pub struct Progress(Mutex<BTreeMap<(Family, Height, bool), (u64, Instant)>>);
+
+impl Progress {
+    fn standstill(&self, view: &State, asked: &Asked, block: Height) -> Duration {
+        let has_job = asked.has_job(view);
+        let (stage, now, mut seen) = (asked.stage(view, block, has_job), Instant::now(), self.0.lock());
+        if seen.len() >= MOST_WATCHED {
+            seen.pop_last();
+        }
+        let last = seen.entry((asked.family, block, has_job)).or_insert((stage, now));
+        *last = if last.0 == stage { *last } else { (stage, now) };
+        now.saturating_duration_since(last.1)
+    }
+}
+
 pub struct Waiting<'a> {
+    pub progress: &'a Progress,
     pub remote: &'a Remote,
     pub waits: &'a Waits,
     pub config: &'a Config,
@@ -128,6 +174,9 @@ impl Waiting<'_> {
             }
             is_in_crowd = is_in_crowd || asked.is_in_crowd(&view, lacking[0].start);
             if !is_in_crowd && seeks <= self.seeks.long {
+                return Some(view);
+            }
+            if self.progress.standstill(&view, asked, lacking[0].start) > STANDSTILL * self.waits.limit() {
                 return Some(view);
             }
             let (owed, is_under_way) = (|it: &State| asked.owed(it), |it: &State| asked.is_under_way(it));

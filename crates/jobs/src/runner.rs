@@ -1,24 +1,61 @@
-//! One node's queue of one kind of job.
+//! One node's queue of one kind of job, and what becomes of a job that fails, panics or is done by another node.
 
+use crate::rest::Rest;
+use crate::{Leases, PATIENCE, Panicked, Setback, WATCH_INTERVAL, caught, unless};
 use futures::{StreamExt, stream::FuturesUnordered};
+use ledger::{Ledger, State, Task};
 use parking_lot::Mutex;
+use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+/// The pause before a job is tried again. It doubles with each failure, up to the worker's limit or that for a lasting one.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LASTING_PAUSE: Duration = Duration::from_secs(600);
+
+/// The operator is told of a job that has failed here for so long, or has run for so long.
+const LONG_FAILING: Duration = Duration::from_secs(15);
+const LONG_RUNNING: Duration = Duration::from_secs(120);
 
 /// Does the jobs of one kind.
 pub trait Worker: Sync {
     type Job: Clone + PartialEq + Send + Sync;
-    type Error: Send;
+    type Error: Display + Send;
+
+    /// The longest pause after a failure that may pass.
+    const LONGEST_PAUSE: Duration;
 
     /// Whether `job` may start beside those that are `running`.
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool;
 
     /// Takes the job's lease, does it and commits it. The view that chose the job may be out of date by now.
-    fn perform(&self, job: Self::Job) -> impl Future<Output = Result<(), Self::Error>> + Send;
+    fn perform(&self, job: Self::Job, leases: &Leases) -> impl Future<Output = Result<(), Self::Error>> + Send;
 
-    /// Logs a job's `count`th failure in a row, and says for how long it is not to be started again.
-    fn back_off(&self, job: &Self::Job, error: &Self::Error, count: u32) -> Duration;
+    fn setback(_: &Self::Error) -> Setback {
+        Setback::Passing
+    }
+
+    /// What the operator should know at once.
+    fn problem(_: &Self::Job, _: &Self::Error) -> Option<String> {
+        None
+    }
+
+    /// Whether some node has done it. An attempt here is then dropped.
+    fn is_done(&self, _: &State, _: &Self::Job) -> bool {
+        false
+    }
+
+    /// The job that another node does under such a lease, if this worker could race it.
+    fn job_of(&self, _: &State, _: &Task) -> Option<Self::Job> {
+        None
+    }
+
+    /// For how long a job keeps its room after an attempt that `took` so long.
+    fn pause_after(&self, _: &Self::Job, _took: Duration, _has_failed: bool) -> Duration {
+        Duration::ZERO
+    }
 
     /// Whether two plans mean the same job by these.
     fn is_same(a: &Self::Job, b: &Self::Job) -> bool {
@@ -31,37 +68,65 @@ pub trait Worker: Sync {
 /// It spawns nothing and draws no random number, so it runs in the deterministic simulation.
 pub struct Runner<'w, W: Worker> {
     worker: &'w W,
+    ledger: Arc<dyn Ledger>,
+    /// For the log and the status.
+    name: &'w str,
     queue: Mutex<Queue<W>>,
+    leases: Leases,
+    rest: Rest,
     offered: Notify,
     emptied: Notify,
 }
 
 struct Queue<W: Worker> {
     waiting: Vec<W::Job>,
+    /// Another node's, which this one is to race it for.
+    raced: Option<W::Job>,
     running: Vec<W::Job>,
+    /// When each of those began.
+    starts: Vec<Instant>,
     failed: Vec<Failure<W>>,
 }
 
 struct Failure<W: Worker> {
     job: W::Job,
-    error: W::Error,
+    /// Of attempts in a row, without those that found it taken.
     count: u32,
+    since: Instant,
     retry: Instant,
+    problem: Option<String>,
+}
+
+enum End<E> {
+    Done,
+    Failed(E),
+    Panicked,
+    /// Another node has done it.
+    Dropped,
+}
+
+struct Attempt<J> {
+    job: J,
+    began: Instant,
+    is_race: bool,
 }
 
 impl<'w, W: Worker> Runner<'w, W> {
-    pub fn new(worker: &'w W) -> Self {
-        let queue = Queue { waiting: Vec::new(), running: Vec::new(), failed: Vec::new() };
-        Self { worker, queue: Mutex::new(queue), offered: Notify::new(), emptied: Notify::new() }
+    pub fn new(worker: &'w W, ledger: Arc<dyn Ledger>, name: &'w str) -> Self {
+        let (waiting, raced, running, starts, failed) = Default::default();
+        let (queue, leases) =
+            (Mutex::new(Queue { waiting, raced, running, starts, failed }), Leases::new(ledger.clone()));
+        let (rest, offered, emptied) = Default::default();
+        Self { worker, ledger, name, queue, leases, rest, offered, emptied }
     }
 
     /// Runs the jobs that `planner` offers, for as long as it lasts.
     pub async fn run(&self, planner: impl Future<Output = ()>) {
+        let key = format!("rest from {}", self.name);
+        let mut watch = std::pin::pin!(futures::future::join(self.watch(), self.rest.announce(&self.ledger, &key)));
         let (mut planner, mut running) = (std::pin::pin!(planner), FuturesUnordered::new());
         loop {
-            for job in self.take_startable() {
-                running.push(async move { (self.worker.perform(job.clone()).await, job) });
-            }
+            running.extend(self.take_startable().into_iter().map(|attempt| self.attempt(attempt)));
             if running.is_empty() {
                 self.emptied.notify_waiters();
             }
@@ -69,7 +134,8 @@ impl<'w, W: Worker> Runner<'w, W> {
                 biased;
                 () = self.offered.notified() => {}
                 () = &mut planner => return,
-                Some((result, job)) = running.next() => self.finish(job, result),
+                Some(()) = running.next() => {}
+                _ = &mut watch => {}
             }
         }
     }
@@ -77,15 +143,14 @@ impl<'w, W: Worker> Runner<'w, W> {
     /// Replaces the jobs that wait. One that has failed is tried again only if a later plan has it.
     pub fn offer(&self, jobs: Vec<W::Job>) {
         let is_offered = |failed: &W::Job| jobs.iter().any(|job| W::is_same(job, failed));
-        self.queue.lock().failed.retain(|failure| Instant::now() < failure.retry || is_offered(&failure.job));
+        self.forget_failures(|failure| Instant::now() < failure.retry || is_offered(&failure.job));
         self.offer_share(jobs, |_| true);
     }
 
     /// The same for jobs that nodes take turns at. A failure is remembered for just as long as its job `is_due` anywhere.
     pub fn offer_share(&self, jobs: Vec<W::Job>, is_due: impl Fn(&W::Job) -> bool) {
-        let mut queue = self.queue.lock();
-        queue.failed.retain(|failure| is_due(&failure.job));
-        queue.waiting = jobs;
+        self.forget_failures(|failure| is_due(&failure.job));
+        self.queue.lock().waiting = jobs;
         self.offered.notify_one();
     }
 
@@ -108,34 +173,114 @@ impl<'w, W: Worker> Runner<'w, W> {
         }
     }
 
-    /// The first thing that `find` makes of a remembered failure.
-    pub fn find_failure<T>(&self, find: impl Fn(&W::Job, &W::Error) -> Option<T>) -> Option<T> {
-        self.queue.lock().failed.iter().find_map(|failure| find(&failure.job, &failure.error))
-    }
-
-    fn take_startable(&self) -> Vec<W::Job> {
-        let Queue { waiting, running, failed } = &mut *self.queue.lock();
-        let (before, now) = (running.len(), Instant::now());
-        waiting.retain(|job| {
-            let has_room = self.worker.has_room(job, running);
-            let resting = failed.iter().filter(|failure| now < failure.retry).map(|failure| &failure.job);
-            if has_room && !running.iter().chain(resting).any(|other| W::is_same(job, other)) {
-                running.push(job.clone());
-            }
-            !has_room
-        });
-        running[before..].to_vec()
-    }
-
-    fn finish(&self, job: W::Job, result: Result<(), W::Error>) {
-        let mut queue = self.queue.lock();
-        queue.running.retain(|other| !W::is_same(&job, other));
-        let earlier = queue.failed.extract_if(.., |failure| W::is_same(&job, &failure.job)).next();
-        if let Err(error) = result {
-            let count = earlier.map_or(0, |failure| failure.count) + 1;
-            let retry = Instant::now() + self.worker.back_off(&job, &error, count);
-            queue.failed.push(Failure { job, error, count, retry });
+    fn forget_failures(&self, is_kept: impl Fn(&Failure<W>) -> bool) {
+        let forgotten = Vec::from_iter(self.queue.lock().failed.extract_if(.., |it| !is_kept(it)));
+        let has_held_up = |it: &Failure<W>| it.count > 1 || (it.count > 0 && it.since.elapsed() >= PATIENCE);
+        if forgotten.iter().any(|it| has_held_up(it) && self.worker.is_done(&self.ledger.view(), &it.job)) {
+            self.rest.begin();
         }
+    }
+
+    /// Finds holders to race, and tells the operator what stands still.
+    async fn watch(&self) {
+        loop {
+            let view = self.ledger.view();
+            self.leases.observe(&view);
+            let is_idle = self.queue.lock().is_idle();
+            let tasks = self.leases.to_race(&view, |task| self.worker.job_of(&view, task).is_some(), is_idle);
+            let jobs = Vec::from_iter(tasks.into_iter().filter_map(|task| self.worker.job_of(&view, task)));
+            drop(view);
+            {
+                let queue = &mut *self.queue.lock();
+                queue.raced = jobs.into_iter().find(|job| queue.may_start(job));
+                queue.raced.iter().for_each(|_| self.offered.notify_one());
+                self.report(queue);
+            }
+            sleep(WATCH_INTERVAL).await;
+        }
+    }
+
+    fn report(&self, queue: &Queue<W>) {
+        let is_long = queue.starts.iter().any(|start| start.elapsed() >= LONG_RUNNING);
+        let long = || is_long.then(|| format!("one of its jobs of {} has run for minutes", self.name));
+        let problem = queue.failed.iter().find_map(|failure| failure.problem.clone());
+        self.ledger.vitals().set_problem(self.name, problem.or_else(long));
+    }
+
+    fn take_startable(&self) -> Vec<Attempt<W::Job>> {
+        let (queue, mut attempts) = (&mut *self.queue.lock(), Vec::new());
+        let (waiting, raced) = (std::mem::take(&mut queue.waiting), queue.raced.take());
+        for (job, is_race) in
+            raced.map(|job| (job, true)).into_iter().chain(waiting.into_iter().map(|job| (job, false)))
+        {
+            if !self.worker.has_room(&job, &queue.running) {
+                queue.waiting.extend((!is_race).then_some(job));
+            } else if queue.may_start(&job) {
+                let began = Instant::now();
+                queue.running.push(job.clone());
+                queue.starts.push(began);
+                attempts.push(Attempt { job, began, is_race });
+            }
+        }
+        attempts
+    }
+
+    async fn attempt(&self, Attempt { job, began, is_race }: Attempt<W::Job>) {
+        let is_done = |view: &State| self.worker.is_done(view, &job);
+        let end = match unless(&*self.ledger, is_done, caught(self.worker.perform(job.clone(), &self.leases))).await {
+            Some(Ok(Ok(()))) => End::Done,
+            Some(Ok(Err(error))) => End::Failed(error),
+            Some(Err(Panicked)) => End::Panicked,
+            None => End::Dropped,
+        };
+        let took = began.elapsed();
+        if !matches!(end, End::Done) && !is_race && took >= PATIENCE && is_done(&self.ledger.view()) {
+            self.rest.begin();
+        }
+        let is_dropped = matches!(end, End::Dropped);
+        let pause = self.worker.pause_after(&job, took, !matches!(end, End::Done));
+        self.note(&job, began, end);
+        self.leases.release_abandoned().await;
+        if !pause.is_zero() && !is_dropped {
+            sleep(pause).await;
+        }
+        let queue = &mut *self.queue.lock();
+        let nth = queue.running.iter().position(|other| *other == job).expect("it runs");
+        _ = (queue.running.remove(nth), queue.starts.remove(nth));
+    }
+
+    fn note(&self, job: &W::Job, began: Instant, end: End<W::Error>) {
+        let queue = &mut *self.queue.lock();
+        let earlier = queue.failed.extract_if(.., |failure| W::is_same(job, &failure.job)).next();
+        let (setback, error, urgent) = match end {
+            End::Done | End::Dropped => return,
+            End::Failed(error) => (W::setback(&error), error.to_string(), W::problem(job, &error)),
+            End::Panicked => (Setback::Lasting, Panicked.to_string(), None),
+        };
+        let (now, name) = (Instant::now(), self.name);
+        let mut failure =
+            earlier.unwrap_or(Failure { job: job.clone(), count: 0, since: began, retry: now, problem: None });
+        if setback != Setback::Taken {
+            let longest = if setback == Setback::Passing { W::LONGEST_PAUSE } else { LASTING_PAUSE };
+            failure.retry = now + FIRST_PAUSE.saturating_mul(2u32.saturating_pow(failure.count)).min(longest);
+            failure.since = if failure.count == 0 { began } else { failure.since };
+            failure.count += 1;
+            match setback {
+                Setback::Lasting => tracing::error!(error, "a job of {name} has failed"),
+                _ if failure.count.is_power_of_two() => tracing::info!(error, "a job of {name} will be tried again"),
+                _ => {}
+            }
+            // Each new wording costs an entry of the ledger.
+            let is_lasting = setback != Setback::Needless
+                && failure.count > 2
+                && (setback == Setback::Lasting || now - failure.since >= LONG_FAILING);
+            let lasting = is_lasting.then(|| format!("one of its jobs of {name} keeps failing: {error}"));
+            failure.problem = urgent.or(failure.problem).or(lasting);
+        } else {
+            failure.retry = now + FIRST_PAUSE;
+        }
+        queue.failed.push(Failure { job: job.clone(), ..failure });
+        self.report(queue);
     }
 }
 
@@ -143,67 +288,12 @@ impl<W: Worker> Queue<W> {
     fn is_idle(&self) -> bool {
         self.waiting.is_empty() && self.running.is_empty()
     }
+
+    fn may_start(&self, job: &W::Job) -> bool {
+        let pausing = self.failed.iter().filter(|failure| Instant::now() < failure.retry).map(|failure| &failure.job);
+        !self.running.iter().chain(pausing).any(|other| W::is_same(job, other))
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use tokio::time::sleep;
-
-    /// Does two jobs at once, in 10 s each, and notes the second at which each began. Job 0 always fails.
-    struct Timed(Instant, Mutex<Vec<(u8, u64)>>);
-
-    impl Worker for Timed {
-        type Job = u8;
-        type Error = ();
-
-        fn has_room(&self, _: &u8, running: &[u8]) -> bool {
-            running.len() < 2
-        }
-
-        async fn perform(&self, job: u8) -> Result<(), ()> {
-            self.1.lock().push((job, self.0.elapsed().as_secs()));
-            sleep(Duration::from_secs(10)).await;
-            if job == 0 { Err(()) } else { Ok(()) }
-        }
-
-        fn back_off(&self, _: &u8, (): &(), count: u32) -> Duration {
-            Duration::from_secs(100) * count
-        }
-    }
-
-    async fn starts(planner: impl AsyncFnOnce(&Runner<'_, Timed>)) -> Vec<(u8, u64)> {
-        let worker = Timed(Instant::now(), Mutex::default());
-        let runner = Runner::new(&worker);
-        runner.run(planner(&runner)).await;
-        worker.1.lock().clone()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_new_plan_replaces_the_waiting_jobs_and_repeats_no_running_one() {
-        let starts = starts(async |runner| {
-            runner.offer(vec![1]);
-            sleep(Duration::from_secs(1)).await;
-            runner.offer(vec![1, 2, 3]);
-            sleep(Duration::from_secs(1)).await;
-            runner.offer(vec![4, 5, 6]);
-            runner.drain(Duration::from_secs(15)).await;
-        });
-        assert_eq!(starts.await, [(1, 0), (2, 1), (4, 10), (5, 11)]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_failing_job_rests_ever_longer_until_it_is_no_longer_due() {
-        let starts = starts(async |runner| {
-            for _ in 0..50 {
-                runner.offer(vec![0]);
-                sleep(Duration::from_secs(8)).await;
-            }
-            assert_eq!(runner.find_failure(|&job, ()| Some(job)), Some(0));
-            runner.offer_share(Vec::new(), |_| false);
-            runner.offer(vec![0]);
-            runner.until_idle().await;
-        });
-        assert_eq!(starts.await, [(0, 0), (0, 112), (0, 328), (0, 400)]);
-    }
-}
+mod tests;

@@ -43,6 +43,12 @@ impl State {
         undecoded.map_or(certified.end, |segment| segment.span().start)
     }
 
+    /// How many certified segments the version that is being built has yet to decode.
+    pub fn undecoded_segments(&self) -> u64 {
+        let rest = self.log.segments_in(Span::new(self.decoders.newest_decoded_to, self.log.watermark_end()));
+        rest.filter(|segment| !segment.decodings.contains_key(&self.building_decoder())).count() as u64
+    }
+
     /// The version that is being built if it is ready to take over, or else the active one.
     pub(crate) fn next_decoder(&self) -> DecoderVersion {
         let (active, building) = (self.decoders.active, self.building_decoder());

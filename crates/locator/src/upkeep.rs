@@ -82,6 +82,10 @@ impl runs::Index for Locator {
         Task::Locate(task)
     }
 
+    fn of_task(task: &Task) -> Option<((), RunTask)> {
+        if let &Task::Locate(task) = task { Some(((), task)) } else { None }
+    }
+
     fn change((): (), change: RunChange) -> Command {
         Command::Locator(change)
     }

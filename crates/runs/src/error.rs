@@ -19,6 +19,14 @@ pub enum Error {
     /// Someone else has done the work, or may.
     #[error("the work is taken or no longer needed")]
     Taken,
+    #[error("{}", jobs::Panicked)]
+    Panicked,
+}
+
+impl From<jobs::Panicked> for Error {
+    fn from(_: jobs::Panicked) -> Self {
+        Self::Panicked
+    }
 }
 
 impl From<store::StoreError> for Error {

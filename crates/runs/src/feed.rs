@@ -1,10 +1,10 @@
 //! Reads from the stored events what is in nobody's memory: after a crash, a loss, a discard or an upgrade.
 
 use crate::schedule::{self, MANY_UNINDEXED, awaits_compaction};
-use crate::{Error, Index, LONGEST_REST, REST_FACTOR, Upkeep};
+use crate::{Error, Index, LONGEST_REST, PACE, Upkeep};
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream};
-use jobs::Stalls;
+use jobs::{Stalls, Workers};
 use ledger::runs::{RunTask, is_settled};
 use ledger::{IngestLog, NodeName, Segment, State};
 use std::collections::BTreeMap;
@@ -62,7 +62,8 @@ impl<I: Index> Upkeep<I> {
                 self.report("read a segment", error);
                 sleep(LONGEST_REST).await;
             } else if !is_more {
-                self.rest(if is_busy { LONGEST_REST / 4 / REST_FACTOR } else { Duration::ZERO } + looked_for).await;
+                let least = if is_busy { LONGEST_REST / 4 / PACE.factor } else { Duration::ZERO };
+                PACE.pause(&*self.ledger, self.ledger.view(), least + looked_for).await;
             }
         }
     }
@@ -107,6 +108,7 @@ impl<I: Index> Upkeep<I> {
             first.map(move |(owner, _, span)| ((family, owner.clone()), span))
         });
         feed.stalls.observe(heads, now);
+        let line = Workers::of(view);
 
         let (most, mut mine, mut end) = (SEGMENTS_PER_LOOK * self.config.threads, Reads::new(), None::<Height>);
         for &(family, family_end) in &families {
@@ -118,12 +120,9 @@ impl<I: Index> Upkeep<I> {
             let is_mine = |&(owner, _, span): &(&NodeName, _, Span)| {
                 let stall = feed.stalls.of(&(family, owner.clone()), now);
                 let is_awaited = I::runs(view, family).is_given_up(span);
-                let patience = if is_awaited { self.config.short_patience() } else { patience };
-                let falls_here = || {
-                    let others = jobs::worker_order(view, span.start).into_iter().filter(|&it| it != owner);
-                    jobs::falls_to(self.here(), &Vec::from_iter([owner].into_iter().chain(others)), stall, patience)
-                };
-                (owner == self.here() || (stall >= patience && falls_here())) && !self.intake.has(family, span)
+                let patience =
+                    if is_awaited || (is_over && line.rests(owner)) { self.config.short_patience() } else { patience };
+                line.falls_to(self.here(), owner, span.start, stall, patience) && !self.intake.has(family, span)
             };
             let own = due(family, Span::new(feed.resume, family_end)).filter(is_mine).take(most);
             for (count, (_, segment, span)) in (1..).zip(own) {
@@ -145,7 +144,7 @@ impl<I: Index> Upkeep<I> {
         families: Vec<I::Family>,
     ) -> Result<(), Error> {
         self.until_room().await;
-        let batches = store::in_background(index.read(view, segment, span, &families)).await?;
+        let batches = jobs::caught(store::in_background(index.read(view, segment, span, &families))).await??;
         batches.into_iter().for_each(|batch| self.intake.add(batch, None));
         Ok(())
     }

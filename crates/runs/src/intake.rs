@@ -296,7 +296,7 @@ impl<I: Index> Upkeep<I> {
                 result => result,
             }
         };
-        if let Err(error) = writing.await
+        if let Err(error) = jobs::caught(writing).await.unwrap_or_else(|panic| Err(panic.into()))
             && error != Error::Taken
         {
             self.report("write a run", &error);

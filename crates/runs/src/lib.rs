@@ -21,6 +21,7 @@ pub use store::owner_bits;
 
 use bytes::Bytes;
 use corvid::{Height, Span};
+use jobs::Pace;
 use ledger::runs::{Merge, Run, RunChange, RunTask, Runs, Shape, Summed};
 use ledger::{Command, FileId, Grant, Ledger, NodeName, Segment, State, Task, Work};
 use std::fmt::Debug;
@@ -28,17 +29,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 use store::{NewFiles, Priority, Store};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// Building and merging share the cores evenly with backfill, and give way to everything that someone waits for.
 const NICENESS: i32 = 10;
 
-/// A node looks for work when the ledger has changed, but within these intervals.
-const LEAST_REST: Duration = Duration::from_millis(50);
 const LONGEST_REST: Duration = Duration::from_secs(1);
 
-/// It also rests this many times as long as it took to find nothing.
-const REST_FACTOR: u32 = 100;
+/// That of every look for work.
+const PACE: Pace = Pace { shortest: Duration::from_millis(50), longest: LONGEST_REST, factor: 100 };
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -84,6 +83,9 @@ pub trait Index: Send + Sync + Sized + 'static {
     fn runs(view: &State, family: Self::Family) -> &Runs<Self::Checksum>;
 
     fn task(family: Self::Family, task: RunTask) -> Task;
+
+    /// The reverse, if the task is this index's.
+    fn of_task(task: &Task) -> Option<(Self::Family, RunTask)>;
 
     fn change(family: Self::Family, change: RunChange) -> Command;
 
@@ -190,7 +192,7 @@ impl<I: Index> Upkeep<I> {
     /// A worker's background work. It never ends.
     pub async fn run(&self, index: &I) {
         while self.ledger.vitals().incarnation().0 == 0 {
-            sleep(LEAST_REST).await;
+            sleep(PACE.shortest).await;
         }
         tokio::join!(self.write_runs(), self.index_stored(index), self.plan(), self.write_shards(index));
     }
@@ -240,15 +242,9 @@ impl<I: Index> Upkeep<I> {
             _ => tracing::error!(index = I::NAME, %error, "could not {work}"),
         }
     }
-
-    async fn rest(&self, looked_for: Duration) {
-        let seen = self.ledger.view().revision;
-        sleep(LEAST_REST.max(looked_for * REST_FACTOR).min(LONGEST_REST)).await;
-        timeout(LONGEST_REST, self.ledger.view_after(seen)).await.ok();
-    }
 }
 
-/// A panic goes to the caller, whose task is restarted. Left to rayon, it would end the process.
+/// A panic goes to the caller, whose job then fails. Left to rayon, it would end the process.
 async fn compute_on<T: Send + 'static>(threads: &rayon::ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, result) = tokio::sync::oneshot::channel();
     threads.spawn(move || drop(sender.send(catch_unwind(AssertUnwindSafe(work)))));

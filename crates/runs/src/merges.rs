@@ -2,14 +2,14 @@
 
 use crate::schedule::{self, MANY_UNINDEXED};
 use crate::shards::{Delays, OpenShards, Shard};
-use crate::{Error, Index, LONGEST_REST, Upkeep};
+use crate::{Error, Index, LONGEST_REST, PACE, Upkeep};
 use corvid::Span;
-use jobs::Runner;
+use jobs::{Leases, Pace, Runner, Setback, Worker};
 use ledger::runs::{RunChange, RunId, RunTask, Runs};
-use ledger::{Command, Loss, State};
+use ledger::{Command, Loss, State, Task, View};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
 const MERGE_REST_FACTOR: u32 = 2;
@@ -17,45 +17,60 @@ const MERGE_REST_FACTOR: u32 = 2;
 /// For how many quiet periods after backfill merging also waits for the work that it [yields to](Index::yields_to).
 const QUIET_PERIODS_FOR_OTHERS: u32 = 6;
 
-impl<I: Index> Upkeep<I> {
-    /// The first worker begins merges, and discards the runs that are lost.
-    pub(crate) async fn plan(&self) {
-        let (mut last_busy, mut stranded) = (BTreeMap::new(), BTreeMap::new());
-        let (mut last_search, mut last_yield) = (Instant::now(), Instant::now());
-        loop {
-            let (view, now, mut commands) = (self.ledger.view(), Instant::now(), Vec::new());
-            let families = if view.workers().next() == Some(self.here()) { I::families(&view) } else { Vec::new() };
-            last_busy.retain(|family, _| families.iter().any(|(own, _)| own == family));
-            if now - last_search >= LONGEST_REST {
-                let before = std::mem::take(&mut stranded);
-                for &(family, _) in &families {
-                    let lost = self.lost(&view, I::runs(&view, family), &before, &mut stranded);
-                    commands.extend(lost.into_iter().map(|span| I::change(family, RunChange::Discard(span))));
-                }
-                last_search = now;
+/// Begins merges, and discards the runs that are lost.
+struct Planner<'a, I: Index> {
+    upkeep: &'a Upkeep<I>,
+    /// For each family that no more runs are coming to, since when that has been so.
+    calm_since: BTreeMap<I::Family, Instant>,
+    stranded: BTreeMap<RunId, Instant>,
+    last_search: Instant,
+    last_yield: Instant,
+}
+
+impl<I: Index> jobs::Planner for Planner<'_, I> {
+    const PACE: Pace = PACE;
+
+    async fn plan(&mut self, view: &View) -> Vec<Command> {
+        let (config, families, now, mut commands) =
+            (&self.upkeep.config, I::families(view), Instant::now(), Vec::new());
+        if now - self.last_search >= LONGEST_REST {
+            let before = std::mem::take(&mut self.stranded);
+            for &(family, _) in &families {
+                let lost = self.upkeep.lost(view, I::runs(view, family), &before, &mut self.stranded);
+                commands.extend(lost.into_iter().map(|span| I::change(family, RunChange::Discard(span))));
             }
-            for (family, end) in families {
-                let is_busy =
-                    view.is_backfilling() || schedule::owed::<I>(&view, family, end).nth(MANY_UNINDEXED).is_some();
-                let last_busy = last_busy.entry(family).or_insert(now);
-                *last_busy = if is_busy { now } else { *last_busy };
-                let is_urgent = schedule::is_urgent::<I>(&view, family, &self.config.merges);
-                // Many workers have cores to spare at the end of a backfill.
-                let are_few = (view.workers().count() as u64) < self.config.merges.growth;
-                let yields = !is_urgent && are_few && view.leases.iter().any(|lease| I::yields_to(&lease.task));
-                if yields && now - *last_busy < QUIET_PERIODS_FOR_OTHERS * self.config.quiet {
-                    last_yield = now;
-                }
-                let is_quiet = now - last_yield.max(*last_busy) >= self.config.quiet;
-                let least = if is_quiet { 0 } else { schedule::least_inputs::<I>(&view, family, &self.config.merges) };
-                let merge = schedule::next_merge::<I>(&view, family, least, &self.config.merges);
-                commands.extend(merge.map(|(inputs, shape)| I::change(family, RunChange::Merge { inputs, shape })));
-            }
-            let looked_for = now.elapsed();
-            drop(view);
-            self.submit(commands).await;
-            self.rest(looked_for).await;
+            self.last_search = now;
         }
+        let before = std::mem::take(&mut self.calm_since);
+        for (family, end) in families {
+            let is_busy = view.is_backfilling() || schedule::owed::<I>(view, family, end).nth(MANY_UNINDEXED).is_some();
+            let calm_since = before.get(&family).copied().filter(|_| !is_busy).unwrap_or(now);
+            self.calm_since.extend((!is_busy).then_some((family, calm_since)));
+            let is_urgent = schedule::is_urgent::<I>(view, family, &config.merges);
+            // Many workers have cores to spare at the end of a backfill.
+            let are_few = (view.workers().count() as u64) < config.merges.growth;
+            let yields = !is_urgent && are_few && view.leases.iter().any(|lease| I::yields_to(&lease.task));
+            if yields && now - calm_since < QUIET_PERIODS_FOR_OTHERS * config.quiet {
+                self.last_yield = now;
+            }
+            let is_quiet = now - self.last_yield.max(calm_since) >= config.quiet;
+            let least = if is_quiet { 0 } else { schedule::least_inputs::<I>(view, family, &config.merges) };
+            let merge = schedule::next_merge::<I>(view, family, least, &config.merges);
+            commands.extend(merge.map(|(inputs, shape)| I::change(family, RunChange::Merge { inputs, shape })));
+        }
+        commands
+    }
+}
+
+impl<I: Index> Upkeep<I> {
+    pub(crate) async fn plan(&self) {
+        let (now, (calm_since, stranded)) = (Instant::now(), Default::default());
+        let planner = Planner { upkeep: self, calm_since, stranded, last_search: now, last_yield: now };
+        jobs::keep_planning(&*self.ledger, &Self::merges_name(), planner).await
+    }
+
+    fn merges_name() -> String {
+        format!("merges of the index `{}`", I::NAME)
     }
 
     async fn submit(&self, commands: Vec<Command>) {
@@ -87,14 +102,15 @@ impl<I: Index> Upkeep<I> {
 
     pub(crate) async fn write_shards(&self, index: &I) {
         let merger = Merger { upkeep: self, index };
-        let runner = Runner::new(&merger);
+        let name = Self::merges_name();
+        let runner = Runner::new(&merger, self.ledger.clone(), &name);
         let planner = async {
             let mut delays = Delays::default();
             loop {
                 let (view, now) = (self.ledger.view(), Instant::now());
-                runner.offer(OpenShards::<I>::new(&view, &self.config, &mut delays, now).queue_of(self.here()));
-                drop(view);
-                self.rest(now.elapsed()).await;
+                let own = OpenShards::<I>::new(&view, &self.config, &mut delays, now).queue_of(self.here());
+                runner.offer_share(own, |shard| !merger.is_done(&view, shard));
+                PACE.pause(&*self.ledger, view, now.elapsed()).await;
             }
         };
         runner.run(planner).await
@@ -107,9 +123,9 @@ struct Merger<'a, I: Index> {
 }
 
 impl<I: Index> Merger<'_, I> {
-    async fn write(&self, Shard { family, merge, nth, .. }: Shard<I::Family>) -> Result<(), Error> {
+    async fn write(&self, Shard { family, merge, nth, .. }: Shard<I::Family>, leases: &Leases) -> Result<(), Error> {
         let ledger = &self.upkeep.ledger;
-        let writing = jobs::leased(ledger, I::task(family, RunTask::Shard(merge, nth)), async |grant| {
+        let writing = leases.hold(I::task(family, RunTask::Shard(merge, nth)), async |grant| {
             let view = ledger.view();
             let runs = I::runs(&view, family);
             let begun = runs.merges.get(&merge).filter(|begun| !runs.is_waiting(begun)).ok_or(Error::Taken)?;
@@ -134,30 +150,45 @@ impl<I: Index> Merger<'_, I> {
     }
 }
 
-impl<I: Index> jobs::Worker for Merger<'_, I> {
+impl<I: Index> Worker for Merger<'_, I> {
     type Job = Shard<I::Family>;
     type Error = Error;
+
+    const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
     fn has_room(&self, job: &Self::Job, running: &[Self::Job]) -> bool {
         job.has_room(running, self.upkeep.config.threads)
     }
 
-    async fn perform(&self, job: Self::Job) -> Result<(), Error> {
-        let started = Instant::now();
-        let result = store::in_background(self.write(job)).await;
-        let goes_on = I::runs(&self.upkeep.ledger.view(), job.family).merges.contains_key(&job.merge);
-        if result.is_err() {
-            // The merge's other shards have the same inputs, and would fail too.
-            sleep(LONGEST_REST).await;
-        } else if goes_on && !job.is_urgent {
-            sleep(started.elapsed() * MERGE_REST_FACTOR).await;
-        }
-        result
+    async fn perform(&self, job: Self::Job, leases: &Leases) -> Result<(), Error> {
+        store::in_background(self.write(job, leases)).await
     }
 
-    fn back_off(&self, _: &Self::Job, error: &Error, _: u32) -> Duration {
-        self.upkeep.report("merge runs", error);
-        LONGEST_REST
+    fn setback(error: &Error) -> Setback {
+        match error {
+            Error::Taken => Setback::Taken,
+            Error::Unavailable(_) | Error::Unlisted => Setback::Passing,
+            Error::Malformed | Error::ReadBack | Error::Unbalanced(_) | Error::Panicked => Setback::Lasting,
+        }
+    }
+
+    fn is_done(&self, view: &State, job: &Self::Job) -> bool {
+        I::runs(view, job.family).merges.get(&job.merge).is_none_or(|merge| merge.shards.contains_key(&job.nth))
+    }
+
+    fn job_of(&self, view: &State, task: &Task) -> Option<Self::Job> {
+        let (family, RunTask::Shard(merge, nth)) = I::of_task(task)? else { return None };
+        Shard::of::<I>(view, &self.upkeep.config, family, merge, nth)
+    }
+
+    fn pause_after(&self, job: &Self::Job, took: Duration, has_failed: bool) -> Duration {
+        let goes_on = I::runs(&self.upkeep.ledger.view(), job.family).merges.contains_key(&job.merge);
+        match (has_failed, goes_on && !job.is_urgent) {
+            // The merge's other shards have the same inputs, and would fail too.
+            (true, _) => LONGEST_REST,
+            (false, true) => took * MERGE_REST_FACTOR,
+            (false, false) => Duration::ZERO,
+        }
     }
 
     fn is_same(a: &Self::Job, b: &Self::Job) -> bool {

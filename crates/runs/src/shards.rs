@@ -2,7 +2,7 @@
 
 use crate::schedule::{self, LARGE_SHARD_BITS};
 use crate::{Config, Index, LONGEST_REST};
-use jobs::Stalls;
+use jobs::{Stalls, Workers};
 use ledger::runs::{MergeId, RunTask, Shape};
 use ledger::{COPIES_BESIDE_FOLDER, NodeName, State};
 use std::cell::LazyCell;
@@ -33,6 +33,15 @@ enum Kind {
 }
 
 impl Kind {
+    fn of<I: Index>(shape: Shape, outsize: &BTreeSet<u32>, nth: u32) -> Self {
+        match outsize.contains(&nth) {
+            true if I::busiest_shard(shape) == Some(nth) => Self::Busiest,
+            true => Self::Outsize,
+            false if shape.shard_bits < LARGE_SHARD_BITS => Self::OfSmallMerge,
+            false => Self::Usual,
+        }
+    }
+
     fn is_outsize(self) -> bool {
         self <= Self::Outsize
     }
@@ -47,7 +56,25 @@ impl Kind {
     }
 }
 
-impl<Family> Shard<Family> {
+impl<Family: Copy> Shard<Family> {
+    /// None unless it is still to be written.
+    pub(crate) fn of<I: Index<Family = Family>>(
+        view: &State,
+        config: &Config,
+        family: Family,
+        merge: MergeId,
+        nth: u32,
+    ) -> Option<Self> {
+        let runs = I::runs(view, family);
+        let begun = runs.merges.get(&merge).filter(|it| !runs.is_waiting(it) && !it.shards.contains_key(&nth))?;
+        let kind = Kind::of::<I>(begun.shape, &outsize_shards::<I>(view, family, begun.shape), nth);
+        Some(Self { family, merge, nth, is_urgent: schedule::is_urgent::<I>(view, family, &config.merges), kind })
+    }
+
+    fn key(&self) -> (u64, u32) {
+        (self.merge.0, self.nth)
+    }
+
     /// Whether a worker with so many `threads` may begin it. A shard that waited there for memory would be kept from idle workers.
     pub fn has_room(&self, running: &[Self], threads: usize) -> bool {
         // Each spends about a third of its time on its inputs and its copies.
@@ -84,12 +111,7 @@ impl<'a, I: Index> OpenShards<'a, I> {
                 let (shape, outsize) = (begun.shape, outsize_shards::<I>(view, family, begun.shape));
                 progress.push(((merge, None), begun.shards.len()));
                 for nth in (0..shape.shards()).filter(|nth| !begun.shards.contains_key(nth)) {
-                    let kind = match outsize.contains(&nth) {
-                        true if I::busiest_shard(shape) == Some(nth) => Kind::Busiest,
-                        true => Kind::Outsize,
-                        false if shape.shard_bits < LARGE_SHARD_BITS => Kind::OfSmallMerge,
-                        false => Kind::Usual,
-                    };
+                    let kind = Kind::of::<I>(shape, &outsize, nth);
                     let shard = Shard { family, merge, nth, is_urgent, kind };
                     progress
                         .extend((kind.is_outsize() && is_free::<I>(view, &shard)).then_some(((merge, Some(nth)), 0)));
@@ -100,12 +122,12 @@ impl<'a, I: Index> OpenShards<'a, I> {
         delays.observe(progress, now);
         let mergers = LazyCell::new(|| Mergers::new(view));
         let with_writers = |(shard @ Shard { merge, nth, .. }, shape): (Shard<I::Family>, Shape)| {
-            let turn = match shard.kind.is_outsize() {
-                true => delays.of(&(merge, Some(nth)), now).div_duration_f64(LONGEST_REST),
-                false => delays.of(&(merge, None), now).div_duration_f64(config.short_patience()),
+            let (stall, patience) = match shard.kind.is_outsize() {
+                true => (delays.of(&(merge, Some(nth)), now), LONGEST_REST),
+                false => (delays.of(&(merge, None), now), config.short_patience()),
             };
             let [first, second] = mergers.of(&shard, shape);
-            (shard, [first, second, (turn >= 1.).then(|| mergers.any(&shard, turn as usize)).flatten()])
+            (shard, [first, second, first.and_then(|it| mergers.workers.stand_in(it, shard.key(), stall, patience))])
         };
         Self { view, shards: open.into_iter().map(with_writers).collect() }
     }
@@ -130,34 +152,29 @@ fn is_free<I: Index>(view: &State, shard: &Shard<I::Family>) -> bool {
 
 /// Says which worker writes a shard of a merge.
 struct Mergers<'a> {
-    workers: Vec<&'a NodeName>,
+    workers: Workers<'a>,
     owners: Owners<'a>,
     owner_bits: u8,
 }
 
 impl<'a> Mergers<'a> {
     fn new(view: &'a State) -> Self {
-        Self { workers: view.workers().collect(), owners: Owners::among(&view.nodes), owner_bits: owner_bits(view) }
+        Self { workers: Workers::of(view), owners: Owners::among(&view.nodes), owner_bits: owner_bits(view) }
     }
 
     /// The stores that will have it take turns, since one copy then need not be sent. Failing those, all workers do.
     ///
     /// In a large merge that is urgent, the second takes the shard if it runs out of its own first.
-    fn of<Family>(&self, shard: &Shard<Family>, shape: Shape) -> [Option<&'a NodeName>; 2] {
+    fn of<Family: Copy>(&self, shard: &Shard<Family>, shape: Shape) -> [Option<&'a NodeName>; 2] {
         let owners = self.owners.of(shard_key(self.owner_bits, shape, shard.nth)).iter().take(COPIES_BESIDE_FOLDER);
-        let owners = Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name));
+        let owners =
+            Vec::from_iter(owners.filter(|it| it.works()).map(|it| &it.info.name).filter(|it| !self.workers.rests(it)));
         if owners.is_empty() || shard.kind.is_outsize() {
-            return [self.any(shard, 0), None];
+            return [self.workers.nth(jobs::scatter(shard.key())), None];
         }
         let [first, second] =
             [0, 1].map(|turn| owners[(shard.merge.0 as usize + shard.nth as usize + turn) % owners.len()]);
         [Some(first), Some(second).filter(|_| shard.kind == Kind::Usual && shard.is_urgent)]
-    }
-
-    /// All workers, one for each `turn`, in an order of that shard's own.
-    fn any<Family>(&self, shard: &Shard<Family>, turn: usize) -> Option<&'a NodeName> {
-        let first = jobs::scatter((shard.merge.0, shard.nth)) as usize;
-        first.wrapping_add(turn).checked_rem(self.workers.len()).map(|nth| self.workers[nth])
     }
 }
 

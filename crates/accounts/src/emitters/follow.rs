@@ -5,10 +5,11 @@ use crate::read::{Parts, holes, unavailable};
 use crate::{Family, ReadError};
 use corvid::{CHECKPOINT_INTERVAL, Span};
 use futures::{FutureExt, future};
-use ledger::{State, View};
+use jobs::{Leases, Pace, Runner, Stalls, Workers};
+use ledger::{FileId, State, View};
 use locator::Spans;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// It looks at the ledger at most this often, and leaves a run that failed alone for the other time.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,6 +17,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// While runs are pouring in, a table is written once it has been due for this long.
 const TABLE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// For how long a table that is due at once is left to its writer.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Of settled blocks, it reads the events of no more than these last ones. Earlier holes are backfill's.
 const FOLLOWED_BLOCKS: u64 = 4 * CHECKPOINT_INTERVAL;
@@ -80,21 +84,30 @@ impl Parts {
 
     /// It holds up neither the follower nor a question.
     pub(crate) async fn write_tables(self: Arc<Self>) {
-        let ledger = &self.remote.ledger;
-        loop {
-            let view = ledger.view();
-            let own = table::families(&view).filter(|&it| table::writer(&view, it) == Some(self.remote.here()));
-            let rounds = Vec::from_iter(own.map(|family| self.tend_table(&view, family).boxed()));
-            let (revision, is_idle) = (view.revision, rounds.is_empty());
-            let outcome: Result<(), _> = future::join_all(rounds).await.into_iter().collect();
-            drop(view);
-            let outcome = outcome.inspect_err(|error| tracing::info!(%error, "could not write the table of emitters"));
-            sleep(if is_idle || outcome.is_err() { RETRY_INTERVAL } else { FOLLOW_INTERVAL }).await;
-            timeout(RETRY_INTERVAL, ledger.view_after(revision)).await.ok();
-        }
+        let (ledger, writer, mut stalls) = (&self.remote.ledger, Writer(&self), Stalls::default());
+        let runner = Runner::new(&writer, ledger.clone(), "tables of emitters");
+        let planner = async {
+            loop {
+                let (view, now) = (ledger.view(), Instant::now());
+                let due = table::families(&view).filter(|&it| table::is_due(&view, it, self.emitters.least_table_cost));
+                let due = Vec::from_iter(due.map(|it| (it, table::first_file(&view, it))));
+                stalls.observe(due.iter().map(|&(it, last)| (it, (last, is_filling(&view, it)))), now);
+                let falls_here = |&&(family, _): &&Job| {
+                    let patience = if is_filling(&view, family) { 3 * TABLE_INTERVAL } else { PATIENCE };
+                    let stall = jobs::in_growing_turns(stalls.of(&family, now), patience);
+                    let falls_to = |it| Workers::of(&view).falls_to(self.remote.here(), it, family, stall, patience);
+                    table::writer(&view, family).is_some_and(falls_to)
+                };
+                runner.offer_share(due.iter().filter(falls_here).copied().collect(), |job| due.contains(job));
+                let is_writer = table::families(&view).any(|it| table::writer(&view, it) == Some(self.remote.here()));
+                let shortest = if is_writer { FOLLOW_INTERVAL } else { RETRY_INTERVAL };
+                Pace { shortest, longest: RETRY_INTERVAL, factor: 0 }.pause(&**ledger, view, Duration::ZERO).await;
+            }
+        };
+        runner.run(planner).await
     }
 
-    async fn tend_table(&self, view: &View, family: Family) -> Result<(), ReadError> {
+    async fn tend_table(&self, view: &View, family: Family, leases: &Leases) -> Result<(), ReadError> {
         if !table::is_due(view, family, self.emitters.least_table_cost) {
             return Ok(());
         }
@@ -105,9 +118,33 @@ impl Parts {
             return Err(unavailable("a run was not read"));
         }
         if !is_filling(view, family) || due_since.elapsed() >= TABLE_INTERVAL {
-            self.write_table(view, family, &known).await?;
+            self.write_table(view, family, &known, leases).await?;
             known.table_due_since.lock().take();
         }
         Ok(())
+    }
+}
+
+/// To write the table of a family, in place of the one that has this first file.
+type Job = (Family, Option<FileId>);
+
+struct Writer<'a>(&'a Parts);
+
+impl jobs::Worker for Writer<'_> {
+    type Job = Job;
+    type Error = ReadError;
+
+    const LONGEST_PAUSE: Duration = RETRY_INTERVAL;
+
+    fn has_room(&self, job: &Job, running: &[Job]) -> bool {
+        running.iter().all(|other| other.0 != job.0)
+    }
+
+    async fn perform(&self, (family, _): Job, leases: &Leases) -> Result<(), ReadError> {
+        self.0.tend_table(&self.0.remote.ledger.view(), family, leases).boxed().await
+    }
+
+    fn is_done(&self, view: &State, &(family, last): &Job) -> bool {
+        table::first_file(view, family).is_some_and(|newest| Some(newest) != last)
     }
 }

@@ -266,7 +266,7 @@ impl Parts {
                 *known.awaited.lock() = None;
                 break;
             }
-            let last = view.accounts.emitters(family).and_then(|table| table.files.first().copied());
+            let last = table::first_file(view, family);
             let since = {
                 let awaited = &mut *known.awaited.lock();
                 awaited.take_if(|(table, _)| *table != last);

@@ -39,6 +39,11 @@ pub(crate) fn readable(view: &State, family: Family) -> Option<&EmitterTable> {
     view.accounts.emitters(family).filter(|table| table.files.iter().all(|&file| view.file_loss(file).is_none()))
 }
 
+/// It tells the family's table from earlier ones.
+pub(super) fn first_file(view: &State, family: Family) -> Option<FileId> {
+    view.accounts.emitters(family).and_then(|table| table.files.first().copied())
+}
+
 /// Whether it costs over `limit` to read the lists of every run that has some of `blocks`.
 pub(super) fn costs_over(view: &State, family: Family, blocks: &Spans, limit: u64) -> bool {
     let is_needed = |run: &&Arc<Run>| match blocks.0.len() < run.cover.len() {
@@ -86,7 +91,11 @@ pub fn tables_owed(view: &State) -> u64 {
 
 /// The worker that follows the family's runs and writes its table.
 pub(super) fn writer(view: &State, family: Family) -> Option<&NodeName> {
-    view.workers().min_by_key(|worker| jobs::rendezvous_hash(jobs::scatter(family), worker))
+    jobs::Workers::of(view)
+        .fit()
+        .iter()
+        .copied()
+        .min_by_key(|worker| jobs::rendezvous_hash(jobs::scatter(family), worker))
 }
 
 /// The table, if that is the cheapest way to the facts of some `unread` blocks.
@@ -129,7 +138,13 @@ impl Parts {
     }
 
     /// `known` must be of this view's generation.
-    pub(super) async fn write_table(&self, view: &View, family: Family, known: &Arc<Known>) -> Result<(), ReadError> {
+    pub(super) async fn write_table(
+        &self,
+        view: &View,
+        family: Family,
+        known: &Arc<Known>,
+        leases: &jobs::Leases,
+    ) -> Result<(), ReadError> {
         let (end, generation, known) = (view.log.frontier, view.index_generation, known.clone());
         // Before the facts, which only grow.
         let settled = Spans(vec![Span::new(0, end)]);
@@ -152,6 +167,6 @@ impl Parts {
             })
         };
         let publish = async |grant: &Grant| self.store.publish(grant, Priority::Bulk, &[], &work).await;
-        jobs::leased(&self.remote.ledger, Task::Emitters(family), publish).await.map(drop).map_err(unavailable)
+        leases.hold(Task::Emitters(family), publish).await.map(drop).map_err(unavailable)
     }
 }

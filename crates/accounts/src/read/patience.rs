@@ -1,7 +1,7 @@
 //! The one rule for a question whose work would be spared by runs, or by funds' stored sums, that are not there yet.
 //!
 //! Short work is done at once. Otherwise the question waits for them while they may be coming, for a few seconds. None is coming
-//! if nobody builds the family, or if none came in all that time. Long work begins only then, outlives its question, and is
+//! if nobody builds the family or the stores take no writes, or if none came in all that time. Long work begins only then, outlives its question, and is
 //! remembered. Other work begins in any case.
 
 use super::{ReadError, holes, unavailable};
@@ -48,6 +48,11 @@ impl Waits {
         Self { limit, in_vain: Mutex::default(), outliving: FairSemaphore::new(OUTLIVING.0, OUTLIVING.1) }
     }
 
+    /// How long one question waits.
+    pub fn limit(&self) -> Duration {
+        self.limit
+    }
+
     pub fn begin(&self, family: Family, span: Span) -> Patience<'_> {
         Patience { waits: self, family, span, deadline: Instant::now() + self.limit, has_seen_some_come: false }
     }
@@ -79,8 +84,7 @@ impl Patience<'_> {
         }
     }
 
-    /// Waits for the blocks that `view` lacks, until less is `owed` in a newer one. A job that `is_under_way` counts as coming,
-    /// however long it takes.
+    /// Waits for the blocks that `view` lacks, until less is `owed` in a newer one. A job that `is_under_way` counts as coming.
     pub async fn wait(
         &mut self,
         remote: &Remote,
@@ -147,7 +151,7 @@ pub async fn until_covered(remote: &Remote, mut view: View, family: Family, span
 
 fn is_built(view: &State, family: Family, span: Span) -> bool {
     let is_wanted = view.families().get(&family).is_some_and(|&end| span.end.min(view.log.frontier) <= end);
-    is_wanted && view.nodes.iter().any(|node| node.info.roles.worker && view.nodes.is_up(&node.info.name))
+    is_wanted && view.workers().next().is_some() && view.nodes.can_commit()
 }
 
 /// Takes this node's newest view, if that has the same blocks in `span`. The last one's hash vouches for those that link to it.

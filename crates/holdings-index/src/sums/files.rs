@@ -15,7 +15,7 @@ use ledger::sums::Piece;
 use ledger::{File, FileId, View};
 use std::time::Duration;
 use std::{ops::Range, sync::Arc};
-use store::{Cache, Remote, Store, cache};
+use store::{Cache, Remote, Store, StoreError, cache};
 
 /// The first read of a file. It holds the directory of 4,000 pieces, and the whole of many files at the tip.
 const FIRST_BYTES: u64 = 64 << 10;
@@ -60,16 +60,25 @@ impl Files {
     }
 
     pub async fn directory(&self, file: &File) -> Result<Directory, HoldingsError> {
+        Ok(self.directory_if_sound(file).await??)
+    }
+
+    /// The inner error is the file's own, and no other attempt will do better.
+    pub async fn directory_if_sound(&self, file: &File) -> Result<Result<Directory, Malformed>, StoreError> {
         let read = async {
-            let mut bytes = self.store.read(file, 0..file.bytes.min(FIRST_BYTES)).await?;
-            let end = Directory::end(&bytes)?;
-            if end > bytes.len() {
-                bytes = self.read_range(file, &(0..end)).await?;
+            let mut bytes = self.store.read(file, 0..file.bytes.min(FIRST_BYTES)).await.map_err(Ok)?;
+            let end = Directory::end(&bytes).map_err(Err)? as u64;
+            if end > bytes.len() as u64 {
+                bytes = self.store.read(file, 0..end.min(file.bytes)).await.map_err(Ok)?;
             }
             // A copy, because what the store returns may be a slice of something larger.
-            Ok(Directory::new(Bytes::copy_from_slice(&bytes))?)
+            Directory::new(Bytes::copy_from_slice(&bytes)).map_err(Err)
         };
-        self.directories.get_or_insert_async(&file.id, read).await
+        match self.directories.get_or_insert_async(&file.id, read).await {
+            Ok(directory) => Ok(Ok(directory)),
+            Err(Err(Malformed)) => Ok(Err(Malformed)),
+            Err(Ok(unread)) => Err(unread),
+        }
     }
 
     /// A view whose dictionary has the contracts that a file names.

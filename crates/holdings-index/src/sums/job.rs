@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::sums::{JobId, Piece, Region, SumsChange};
-use ledger::{Command, Contracts, File, Grant, LedgerError, Refusal, State, View, Work};
+use ledger::{Command, Contracts, File, FileId, Grant, LedgerError, Refusal, State, View, Work};
 use std::{ops::Range, sync::Arc};
 use store::{Priority, Unpublished, blocking};
 
@@ -122,14 +122,19 @@ impl Sums {
         let (mut inputs, mut newest) = (Vec::<(&File, Vec<(Piece, Range<usize>)>)>::new(), view.clone());
         for (id, input) in view.sums.inputs(region).collect_vec() {
             let file = view.files.get(id).expect("it is listed");
-            let directory = self.files.directory(file).await?;
-            if !newest.contracts.includes(directory.contracts()) {
+            let Ok(directory) = self.files.directory_if_sound(file).await.map_err(HoldingsError::from)? else {
+                return Ok(build_again(vec![id]));
+            };
+            if newest.contracts.len() < directory.contracts().len {
                 newest = self.files.view_for(&directory).await?;
             }
             let is_taken = |&(member, span): &Piece| region.spans_of(member).any(|it| it.covers(span));
             let pieces = view.sums.pieces(input).into_iter().filter(is_taken);
-            let trees = pieces.map(|it| directory.find(it).map(|range| (it, range))).try_collect();
-            inputs.push((file, trees.map_err(HoldingsError::from)?));
+            let tree = |it| Some((it, directory.find(it).ok().filter(|range| range.end as u64 <= file.bytes)?));
+            match pieces.map(tree).collect() {
+                Some(trees) if newest.contracts.includes(directory.contracts()) => inputs.push((file, trees)),
+                _ => return Ok(build_again(vec![id])),
+            }
         }
         let weights = inputs.iter().flat_map(|(_, trees)| trees).map(|(piece, range)| (*piece, range.len() as u64));
         let weights = weights.sorted_by_key(|&((member, span), _)| (member, span.start)).collect_vec();
@@ -156,11 +161,9 @@ impl Sums {
             pieces.into_iter().map(join).try_collect().map(|trees| checked_file(trees, &newest.contracts))
         });
         Ok(match merged.await {
-            Ok(bytes) => Outcome::Files(vec![(view.sums.pieces(region), self.store(grant, bytes?).await?)]),
-            Err(error @ Malformed) => {
-                tracing::error!(%error, "funds' sums could not be merged, and are built again");
-                Outcome::Change(SumsChange::Drop(inputs.iter().map(|(file, _)| file.id).collect()))
-            }
+            Ok(Ok(bytes)) => Outcome::Files(vec![(view.sums.pieces(region), self.store(grant, bytes).await?)]),
+            // Leaves that disagree with their header show only when the new file is read back.
+            Ok(Err(_)) | Err(Malformed) => build_again(inputs.iter().map(|(file, _)| file.id).collect()),
         })
     }
 
@@ -181,6 +184,12 @@ impl Sums {
         }
         Ok(found)
     }
+}
+
+/// Ends a merge that would fail again and again with these inputs.
+fn build_again(files: Vec<FileId>) -> Outcome {
+    tracing::error!(?files, "files of funds' sums could not be merged, and are built again");
+    Outcome::Change(SumsChange::Drop(files))
 }
 
 pub fn checked_file(trees: Vec<Tree>, contracts: &Contracts) -> Result<Bytes, JobError> {

@@ -61,6 +61,8 @@ pub struct Plan<'a> {
     /// The files that a job reads, or that cannot be read.
     taken: BTreeSet<FileId>,
     pub jobs: Vec<Region>,
+    /// How many more jobs wait, although runs have many events for them.
+    pub postponed: usize,
 }
 
 impl<'a> Plan<'a> {
@@ -79,7 +81,7 @@ impl<'a> Plan<'a> {
             sums.pieces(region).into_iter().for_each(|(it, span)| rows.entry(it).or_default().push((span, file)));
         }
         rows.values_mut().for_each(|row| row.sort_by_key(|(span, _)| span.start));
-        let mut plan = Self { view, config, family, rows, taken, jobs: Vec::new() };
+        let mut plan = Self { view, config, family, rows, taken, jobs: Vec::new(), postponed: 0 };
         plan.build(end.min(settled_end(view)));
         plan.merge_small();
         plan.reclaim();
@@ -105,14 +107,23 @@ impl<'a> Plan<'a> {
             let rows = members.iter().map(|it| u64::from(self.view.sums.members[it].rows)).sum();
             if let Some(ready) = self.ready(Span::new(start, end), rows) {
                 self.open(members.into_iter().map(|member| (member, ready)).collect());
+            } else {
+                let (span, short) = (Span::new(start, end), self.config.scanned_events);
+                self.postponed += usize::from(events_in(self.view, self.indexed(span), short) >= short);
             }
         }
+    }
+
+    /// The blocks of `span` up to the first that has no run.
+    fn indexed(&self, span: Span) -> Span {
+        let first_hole = self.view.accounts.of(self.family).uncovered(span).next();
+        Span::new(span.start, first_hole.map_or(span.end, |hole| hole.start))
     }
 
     /// The blocks of `span` that are to be built now. To build them bit by bit would cost a read of each wallet every time.
     fn ready(&self, span: Span, rows: u64) -> Option<Span> {
         let (view, short, runs) = (self.view, self.config.scanned_events, self.view.accounts.of(self.family));
-        let indexed = Span::new(span.start, runs.uncovered(span).next().map_or(span.end, |hole| hole.start));
+        let indexed = self.indexed(span);
         let is_short = |span: Span| span.is_empty() || events_in(view, span, short) < short;
         let is_growing = view.is_backfilling() && span.end == settled_end(view);
         let has_few_runs = || {
@@ -145,7 +156,7 @@ impl<'a> Plan<'a> {
     /// before it.
     fn wave(&self, span: Span, rows: u64) -> Option<Span> {
         let (view, log, runs) = (self.view, &self.view.log, self.view.accounts.of(self.family));
-        let indexed = Span::new(0, runs.uncovered(Span::new(0, span.end)).next().map_or(span.end, |hole| hole.start));
+        let indexed = self.indexed(Span::new(0, span.end));
         let stored = log.segments.len().max(1) as u64;
         let history = log.stored_events / stored * (stored + log.pending.len() as u64);
         let large = runs.by_id.values().filter(|run| run.shape.shard_bits >= LARGE_SHARD_BITS);

@@ -3,21 +3,20 @@
 use super::job::JobError;
 use super::plan::{Plan, WAVE_EVENTS};
 use super::{Config, Sums, legs};
-use corvid::Span;
-use jobs::{Runner, falls_to};
-use ledger::sums::{JobId, Piece, Region, SumsChange};
-use ledger::{Command, LostSince, State, Task, View};
-use std::collections::BTreeMap;
+use corvid::{Height, Span};
+use jobs::{Leases, Pace, Runner, Setback, Stalls, Workers};
+use ledger::sums::{JobId, Number, Region, SumsChange};
+use ledger::{Command, FundsVersion, LostSince, State, Task, View};
 use std::{sync::Arc, time::Duration};
 use store::{blocking, in_background};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-/// A node looks for work when the ledger has changed, but within these intervals.
-const LEAST_REST: Duration = Duration::from_millis(10);
-const LONGEST_REST: Duration = Duration::from_millis(500);
+const NAME: &str = "funds' sums";
 
-/// The planner also rests this many times as long as it took.
-const REST_FACTOR: u32 = 30;
+const PACE: Pace = Pace { shortest: Duration::from_millis(20), longest: Duration::from_millis(500), factor: 30 };
+
+/// While a job waits to be taken.
+const QUICK_PACE: Pace = Pace { shortest: Duration::from_millis(10), ..PACE };
 
 /// For how long a job is left to one worker, before the next may take it too.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -31,87 +30,53 @@ const LONG_EVENTS: u64 = WAVE_EVENTS / 2;
 impl Sums {
     pub(super) async fn keep_up(self: Arc<Self>) {
         while self.remote.ledger.vitals().incarnation().0 == 0 {
-            sleep(LONGEST_REST / 10).await;
+            sleep(PACE.longest / 10).await;
         }
-        let worker = Worker(self.clone());
-        let runner = Runner::new(&worker);
-        tokio::join!(self.plan(), runner.run(self.offer(&runner)));
+        let (ledger, worker) = (&self.remote.ledger, Worker(self.clone()));
+        let planner = Planner { sums: self.clone(), lost: LostSince::default(), last: None };
+        let runner = Runner::new(&worker, ledger.clone(), NAME);
+        tokio::join!(jobs::keep_planning(&**ledger, NAME, planner), runner.run(self.offer(&runner)));
     }
 
-    async fn rest(&self, view: View, least: Duration) {
-        let seen = view.revision;
-        drop(view);
-        sleep(least).await;
-        timeout(LONGEST_REST, self.remote.ledger.view_after(seen)).await.ok();
-    }
-
-    /// What is due but for lost files. Jobs are planned only once the members are up to date. Pure CPU.
-    fn changes(&self, view: &State) -> Vec<SumsChange> {
+    /// What is due but for lost files, and how many jobs are postponed. Jobs are planned only once the members are up to date.
+    /// Pure CPU.
+    fn changes(&self, view: &State) -> (Vec<SumsChange>, usize) {
         if let Some(change) = self.wanted.lock().change(view, &self.config) {
-            return vec![change];
+            return (vec![change], 0);
         }
         let families = view.families();
         let regions = view.sums.files.values().map(|it| &it.region).chain(view.sums.jobs.values().map(Arc::as_ref));
         let retired = regions.map(|it| it.family).find(|family| !families.contains_key(family));
-        let of_family = |family| Plan::new(view, &self.config, family).jobs;
-        let jobs = families.into_iter().map(of_family).filter(|regions| !regions.is_empty());
-        jobs.map(|regions| SumsChange::Open { instead_of: None, regions })
-            .chain(retired.map(SumsChange::Retire))
-            .collect()
-    }
-
-    async fn plan(self: &Arc<Self>) {
-        let (ledger, mut lost) = (&self.remote.ledger, LostSince::default());
-        let mut last_plan = (None, Instant::now());
-        loop {
-            let (view, started, mut changes) = (ledger.view(), Instant::now(), Vec::new());
-            // Most changes of the ledger are none of these. Whatever else a plan rests on can wait a moment.
-            let basis = Some((view.sums.clone(), view.accounts.clone(), view.log.frontier, view.funds.version));
-            let is_due = basis != last_plan.0 || started - last_plan.1 >= LONGEST_REST;
-            if is_due && view.workers().next() == Some(self.remote.here()) && view.funds.version.0 > 0 {
-                last_plan = (basis, started);
-                let given_up = lost.given_up(&view, started, self.config.stranded);
-                let given_up = Vec::from_iter(given_up.into_iter().filter(|id| view.sums.files.contains_key(id)));
-                let (this, view) = (self.clone(), view.clone());
-                changes = match given_up.is_empty() {
-                    true => blocking(move || this.changes(&view)).await,
-                    false => vec![SumsChange::Drop(given_up)],
-                };
-            }
-            let mut least = (started.elapsed() * REST_FACTOR).clamp(2 * LEAST_REST, LONGEST_REST);
-            for change in changes {
-                if let Err(error) = ledger.submit(Command::Sums(change)).await {
-                    tracing::debug!(%error, "a plan for funds' sums was not taken");
-                    least = LONGEST_REST;
-                }
-            }
-            self.rest(view, least).await;
-        }
+        let plans = Vec::from_iter(families.into_iter().map(|family| Plan::new(view, &self.config, family)));
+        let postponed = plans.iter().map(|plan| plan.postponed).sum();
+        let jobs = plans.into_iter().map(|plan| plan.jobs).filter(|regions| !regions.is_empty());
+        let opened = jobs.map(|regions| SumsChange::Open { instead_of: None, regions });
+        (opened.chain(retired.map(SumsChange::Retire)).collect(), postponed)
     }
 
     async fn offer(&self, runner: &Runner<'_, Worker>) {
-        let mut free_since = BTreeMap::new();
+        let (ledger, mut ages) = (&*self.remote.ledger, Stalls::default());
         loop {
-            let (view, now) = (self.remote.ledger.view(), Instant::now());
+            let (view, now) = (ledger.view(), Instant::now());
+            ages.observe(view.sums.jobs.keys().map(|&id| (id, ())), now);
             // The newest first: those of the tip and of imports must not wait for a giant's.
-            let free = view.sums.jobs.keys().copied().filter(|&job| view.leases.is_free(&Task::Sums(job)));
-            free_since = free.map(|job| (job, free_since.get(&job).copied().unwrap_or(now))).collect();
-            let workers = Vec::from_iter(view.workers());
-            let is_own = |&(&job, &since): &(&JobId, &Instant)| {
-                let (before, after) = workers.split_at((job as usize).checked_rem(workers.len()).unwrap_or(0));
-                falls_to(self.remote.here(), &[after, before].concat(), now - since, PATIENCE)
+            let free = view.sums.jobs.keys().rev().copied().filter(|&id| view.leases.is_free(&Task::Sums(id)));
+            let (free, workers) = (Vec::from_iter(free), Workers::of(&view));
+            let falls_here = |&&id: &&JobId| {
+                let falls_to = |owner| workers.falls_to(self.remote.here(), owner, id, ages.of(&id, now), PATIENCE);
+                workers.nth(id).is_some_and(falls_to)
             };
-            let own = free_since.iter().rev().filter(is_own).map(|(&id, _)| self.job(&view, id));
+            let own = free.iter().filter(falls_here).filter_map(|&id| self.job(&view, id));
             runner.offer_share(own.collect(), |job| view.sums.jobs.contains_key(&job.id));
-            self.rest(view, if free_since.is_empty() { 2 * LEAST_REST } else { LEAST_REST }).await;
+            if free.is_empty() { PACE } else { QUICK_PACE }.pause(ledger, view, Duration::ZERO).await;
         }
     }
 
-    fn job(&self, view: &State, id: JobId) -> Job {
-        let region = &view.sums.jobs[&id];
-        let is_long = |&(_, span): &Piece| legs::events_in(view, span, LONG_EVENTS) >= LONG_EVENTS;
-        let is_long = view.sums.pieces(region).first().is_some_and(is_long);
-        Job { id, bytes: self.room_for(view, region), is_long, is_beside_backfill: view.is_backfilling() }
+    fn job(&self, view: &State, id: JobId) -> Option<Job> {
+        let region = view.sums.jobs.get(&id)?;
+        let (member, span) = view.sums.pieces(region).into_iter().next()?;
+        let is_long = legs::events_in(view, span, LONG_EVENTS) >= LONG_EVENTS;
+        Some(Job { id, member, bytes: self.room_for(view, region), is_long, is_beside_backfill: view.is_backfilling() })
     }
 
     /// How many jobs are owed. Following the tip never ends, and does not count.
@@ -129,22 +94,56 @@ impl Sums {
                 _ => 1,
             };
             let lost = view.sums.files.keys().filter(|&&id| view.file_loss(id).is_some()).count();
-            lost + view.sums.jobs.values().filter(|job| is_owed(job)).count()
-                + this.changes(&view).iter().map(of_change).sum::<usize>()
+            let ((changes, postponed), open) = (this.changes(&view), view.sums.jobs.values());
+            lost + postponed + open.filter(|job| is_owed(job)).count() + changes.iter().map(of_change).sum::<usize>()
         };
         blocking(count).await as u64
     }
 
-    /// Whether nothing at all is left to do.
+    /// Whether nothing at all can be done now.
     pub fn is_idle(&self) -> bool {
         let view = self.remote.ledger.view();
-        view.sums.jobs.is_empty() && self.changes(&view).is_empty()
+        view.sums.jobs.is_empty() && self.changes(&view).0.is_empty()
+    }
+}
+
+struct Planner {
+    sums: Arc<Sums>,
+    lost: LostSince,
+    /// What the last plan went by, and when it was made.
+    last: Option<(Basis, Instant)>,
+}
+
+/// Most changes of the ledger are none of these. Whatever else a plan rests on can wait a moment.
+type Basis = (ledger::sums::Sums, ledger::accounts::AccountRuns, Height, FundsVersion);
+
+impl jobs::Planner for Planner {
+    const PACE: Pace = PACE;
+
+    async fn plan(&mut self, view: &View) -> Vec<Command> {
+        let (basis, now) =
+            ((view.sums.clone(), view.accounts.clone(), view.log.frontier, view.funds.version), Instant::now());
+        let is_fresh = self.last.as_ref().is_some_and(|(last, at)| *last == basis && now - *at < PACE.longest);
+        if is_fresh || view.funds.version.0 == 0 {
+            return Vec::new();
+        }
+        self.last = Some((basis, now));
+        let given_up = self.lost.given_up(view, now, self.sums.config.stranded);
+        let given_up = Vec::from_iter(given_up.into_iter().filter(|id| view.sums.files.contains_key(id)));
+        let (sums, view) = (self.sums.clone(), view.clone());
+        let changes = match given_up.is_empty() {
+            true => blocking(move || sums.changes(&view).0).await,
+            false => vec![SumsChange::Drop(given_up)],
+        };
+        changes.into_iter().map(Command::Sums).collect()
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 struct Job {
     id: JobId,
+    /// Its first. If that leaves, the job may end without being done.
+    member: Number,
     /// Of the legs that one of its files may hold.
     bytes: usize,
     is_long: bool,
@@ -170,24 +169,30 @@ impl jobs::Worker for Worker {
     type Job = Job;
     type Error = JobError;
 
+    const LONGEST_PAUSE: Duration = Duration::from_secs(32);
+
     fn has_room(&self, job: &Job, running: &[Job]) -> bool {
         job.has_room(running, &self.0.config)
     }
 
-    async fn perform(&self, Job { id: job, .. }: Job) -> Result<(), JobError> {
-        jobs::leased(&self.0.remote.ledger, Task::Sums(job), async |grant| {
-            in_background(self.0.write(job, grant)).await
-        })
-        .await
+    async fn perform(&self, Job { id, .. }: Job, leases: &Leases) -> Result<(), JobError> {
+        leases.hold(Task::Sums(id), async |grant| in_background(self.0.write(id, grant)).await).await
     }
 
-    fn back_off(&self, _: &Self::Job, error: &JobError, count: u32) -> Duration {
+    fn setback(error: &JobError) -> Setback {
         match error {
-            JobError::Taken => return LEAST_REST,
-            JobError::ReadBack => tracing::error!(%error, "funds' sums could not be stored"),
-            JobError::Other(_) => tracing::info!(%error, "funds' sums could not be stored, and will be tried again"),
+            JobError::Taken => Setback::Taken,
+            JobError::ReadBack => Setback::Lasting,
+            JobError::Other(_) => Setback::Passing,
         }
-        LONGEST_REST * (1 << count.min(6))
+    }
+
+    fn is_done(&self, view: &State, job: &Job) -> bool {
+        !view.sums.jobs.contains_key(&job.id) && view.sums.members.contains_key(&job.member)
+    }
+
+    fn job_of(&self, view: &State, task: &Task) -> Option<Job> {
+        if let &Task::Sums(id) = task { self.0.job(view, id) } else { None }
     }
 
     fn is_same(a: &Self::Job, b: &Self::Job) -> bool {
@@ -205,7 +210,7 @@ mod tests {
         let taken = |is_beside_backfill| {
             let mut running = Vec::new();
             for is_long in [true, true, true, false] {
-                let job = Job { id: 0, bytes: config.file_bytes, is_long, is_beside_backfill };
+                let job = Job { id: 0, member: 0, bytes: config.file_bytes, is_long, is_beside_backfill };
                 running.extend(job.has_room(&running, &config).then_some(job));
             }
             Vec::from_iter(running.iter().map(|job| job.is_long))

@@ -1,5 +1,6 @@
 //! Funds' stored sums, against the postings that are made directly from the index by account.
 
+mod faults;
 mod memory;
 mod waiting;
 mod world;

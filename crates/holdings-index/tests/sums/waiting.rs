@@ -9,7 +9,7 @@ use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::sums::{Config, lacking};
 use holdings_index::waiting::Seeks;
 use ledger::sums::{Member, SumsChange};
-use ledger::{Command, DecoderVersion, Node, NodeInfo, Roles, Task, View};
+use ledger::{Command, DecoderVersion, Health, Node, NodeInfo, Roles, Task, View};
 use std::time::Duration;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -107,16 +107,32 @@ async fn sums_that_do_not_come_are_waited_for_only_once() {
     assert!(ask(&trial, &gatherer, &view, "large").now_or_never().is_some());
 }
 
-/// The stores take no sums, and the job's lease passes for progress.
+/// The stores take no sums, though the job has its lease.
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_sums_that_cannot_be_stored_are_waited_for_again_and_again() {
+async fn sums_that_get_no_further_are_waited_for_only_so_long() {
     let trial = Trial::new(20, undivided(), 20).await;
     let _held = trial.store.gate.write().await;
     import(&trial, 64);
     let (view, gatherer) = (until_under_way(&trial).await, gatherer(&trial, Duration::from_millis(100), SEEKS));
-    for _ in 0..10 {
-        assert!(matches!(ask(&trial, &gatherer, &view, "large").await, Err(HoldingsError::NotReady(_))));
+    let mut refusals = 0;
+    while ask(&trial, &gatherer, &view, "large").await.is_err() {
+        refusals += 1;
+        assert!(refusals < 50);
     }
+    assert!(refusals > 0 && ask(&trial, &gatherer, &view, "large").now_or_never().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_sums_are_waited_for_while_the_stores_take_no_writes() {
+    let trial = Trial::new(20, undivided(), 20).await;
+    let _held = trial.store.gate.write().await;
+    import(&trial, 64);
+    for Node { info, incarnation, health, .. } in until_under_way(&trial).await.nodes.iter().cloned() {
+        let health = Health { writable: false, ..health };
+        trial.ledger.apply(Command::SetHealth { node: info.name, incarnation, health }).unwrap();
+    }
+    let answer = ask(&trial, &gatherer(&trial, HOUR, SEEKS), &trial.view(), "large").now_or_never();
+    assert!(matches!(answer, Some(Ok(_))));
 }
 
 fn has_sums(trial: &Trial, view: &View) -> bool {
@@ -128,26 +144,29 @@ fn has_sums(trial: &Trial, view: &View) -> bool {
 async fn sums_are_planned_while_a_later_range_waits_for_the_source() {
     let trial = Trial::new(20, undivided(), 20).await;
     let next = Span::new(trial.end(), 2 * trial.end());
+    let middle = next.end - 64;
     let checkpoints = vec![trial.sim.checkpoint(next.last())];
-    trial.ledger.apply(Command::Settle { checkpoints, cuts: vec![next.end] }).unwrap();
+    trial.ledger.apply(Command::Settle { checkpoints, cuts: vec![middle, next.end] }).unwrap();
     import(&trial, 0);
     trial.until("summed", |view| has_sums(&trial, view)).await;
     assert!(trial.view().is_backfilling());
+
+    // Later blocks wait for the last of them, and are owed meanwhile.
+    trial.store_range(Span::new(next.start, middle)).await;
+    trial
+        .until("indexed", |view| view.accounts.of(Family::Balances).uncovered(Span::new(0, middle)).next().is_none())
+        .await;
+    trial.until("idle", |_| trial.nodes[0].sums.is_idle()).await;
+    assert!(trial.nodes[0].sums.backlog().await > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing() {
+async fn another_worker_plans_sums_while_the_first_is_up_and_does_nothing() {
     let trial = Trial::new(20, undivided(), 20).await;
     trial.until_idle().await;
     let (_listener, address) = net::testing::listener().await;
     let roles = Roles { ledger: false, worker: true, store: false, query: false };
     let _hung = trial.ledger.join(NodeInfo { name: "0".into(), address, zone: None, roles });
     import(&trial, 0);
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(trial.view().sums.members.is_empty());
-
-    let Node { info, incarnation, mut health, .. } = trial.view().nodes.get(&"0".into()).unwrap().clone();
-    health.up = false;
-    trial.ledger.apply(Command::SetHealth { node: info.name, incarnation, health }).unwrap();
     trial.until("summed", |view| has_sums(&trial, view)).await;
 }

@@ -7,8 +7,8 @@ use corvid_sim::{Profile, Simulator};
 use holdings_index::definition::{Definition, Name};
 use holdings_index::sums::{Config, Sums};
 use ledger::{
-    Command, CopyName, File, FileId, Genesis, Grant, Ledger, LocalLedger, NodeInfo, Ownership, Roles, Segment, Task,
-    View, Work,
+    Command, CopyName, File, FileId, Genesis, Grant, Lease, Ledger, LocalLedger, NodeInfo, Ownership, Roles, Segment,
+    Task, View, Work,
 };
 use locator::Locator;
 use parking_lot::Mutex;
@@ -30,12 +30,31 @@ pub struct Watched {
     pub gate: tokio::sync::RwLock<()>,
     /// All files wait to be read while a test holds this for writing.
     pub reading: tokio::sync::RwLock<()>,
+    /// What becomes of the write of a file of sums under a lease.
+    pub fault: Mutex<Option<Box<FaultOf>>>,
+    ledger: Arc<LocalLedger>,
+}
+
+type FaultOf = dyn FnMut(&Lease) -> Option<Fault> + Send;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Hang,
+    Fail,
+    Panic,
 }
 
 #[async_trait]
 impl Store for Watched {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        for (_, bytes) in files.iter().filter(|(_, bytes)| bytes.starts_with(b"LPS")) {
+        for (name, bytes) in files.iter().filter(|(_, bytes)| bytes.starts_with(b"LPS")) {
+            let fault = self.fault.lock().as_mut().and_then(|of| of(self.ledger.view().leases.get(name.epoch)?));
+            match fault {
+                Some(Fault::Hang) => std::future::pending().await,
+                Some(Fault::Fail) => return Err(StoreError::TooFewStores("injected".into())),
+                Some(Fault::Panic) => panic!("injected"),
+                None => {}
+            }
             drop(self.gate.read().await);
             self.written.lock().push(bytes.len() as u64);
         }
@@ -54,6 +73,7 @@ impl Store for Watched {
 }
 
 pub struct Node {
+    pub ledger: Arc<LocalLedger>,
     pub sums: Arc<Sums>,
     pub accounts: Arc<accounts::Reader>,
     _server: net::Server,
@@ -83,9 +103,17 @@ impl World {
         }
         let ledger = ledgers[0].clone();
         ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() }))).unwrap();
-        let (read, written, altered, gate, reading) = Default::default();
-        let store =
-            Arc::new(Watched { memory: MemoryStore::new(ledger.clone()), read, written, altered, gate, reading });
+        let (read, written, altered, gate, reading, fault) = Default::default();
+        let store = Arc::new(Watched {
+            memory: MemoryStore::new(ledger.clone()),
+            read,
+            written,
+            altered,
+            gate,
+            reading,
+            fault,
+            ledger: ledger.clone(),
+        });
         let (credentials, silence, mut nodes) =
             (net::testing::credentials(), [Duration::from_secs(3600); 2], Vec::new());
         for (ledger, (listener, roles)) in ledgers.into_iter().zip(listeners) {
@@ -110,10 +138,10 @@ impl World {
             }
             let (config, remote) = (
                 Config { builds: config.builds && roles.worker, ..config.clone() },
-                Remote::new(ledger, peers, silence),
+                Remote::new(ledger.clone(), peers, silence),
             );
             let sums = Sums::start(config, remote, store.clone(), accounts.clone(), &mut routes);
-            nodes.push(Node { sums, accounts, _server: routes.serve(listener, &credentials).unwrap() });
+            nodes.push(Node { ledger, sums, accounts, _server: routes.serve(listener, &credentials).unwrap() });
         }
         Self { sim, ledger, store, nodes, _dir: dir }
     }

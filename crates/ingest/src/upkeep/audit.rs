@@ -167,7 +167,12 @@ fn reach(view: &State, region: &Region) -> Span {
 
 /// A file's first copy is its writer's.
 fn auditor<'a>(view: &'a State, segment: &Segment) -> Option<&'a NodeName> {
-    owner(view, segment, view.files.get(segment.events)?.copies.first().map(|copy| &copy.node))
+    owner(
+        view,
+        &jobs::Workers::of(view),
+        segment,
+        view.files.get(segment.events)?.copies.first().map(|copy| &copy.node),
+    )
 }
 
 /// The next holder after the first, which is the writer if that is a store.
@@ -258,7 +263,8 @@ impl Ingest {
         let Err(error) = self.check(view, segment, depth).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
-        let restore = || self.perform(Job::Restore(span));
+        let leases = jobs::Leases::new(self.ledger.clone());
+        let restore = || self.perform(Job::Restore(span), &leases);
         let discard_runs = async || {
             self.ledger.submit(Command::Locator(RunChange::Discard(span))).await?;
             Ok(())

@@ -19,17 +19,12 @@ impl Queues {
     /// Those of `all` that fall to `node`, its own first among equals. `all` are sorted, and each has its owner.
     pub fn share(&mut self, view: &State, node: &NodeName, all: &[(Job, NodeName)], now: Instant) -> Vec<Job> {
         self.0.observe(all.iter().map(|(job, owner)| ((owner.clone(), kind_of(*job).0), job.span().start)), now);
-        let (mut is_mine, mut jobs) = (BTreeMap::new(), Vec::new());
+        let (workers, mut is_mine, mut jobs) = (jobs::Workers::of(view), BTreeMap::new(), Vec::new());
         for (job, owner) in all {
             let (kind, patience) = kind_of(*job);
             let judge = || {
-                let others = jobs::worker_order(view, job.span().start).into_iter().filter(|other| *other != owner);
-                jobs::falls_to(
-                    node,
-                    &Vec::from_iter([owner].into_iter().chain(others)),
-                    in_growing_turns(self.0.of(&(owner.clone(), kind), now), patience),
-                    patience,
-                )
+                let stall = jobs::in_growing_turns(self.0.of(&(owner.clone(), kind), now), patience);
+                workers.falls_to(node, owner, job.span().start, stall, patience)
             };
             if *is_mine.entry((owner, kind)).or_insert_with(judge) {
                 jobs.push((kind, owner != node, *job));
@@ -38,14 +33,6 @@ impl Queues {
         jobs.sort_unstable();
         jobs.into_iter().map(|(.., job)| job).collect()
     }
-}
-
-/// The stall as it counts if each turn is longer than the last by `patience`.
-///
-/// A worker goes on with a job after its turn, so behind a rate limit each one that joins slows all the others.
-fn in_growing_turns(stall: Duration, patience: Duration) -> Duration {
-    let equal_turns = stall.div_duration_f64(patience) as u64;
-    patience * (((8 * equal_turns + 1).isqrt() - 1) / 2) as u32
 }
 
 /// In order of urgency, each with its patience.

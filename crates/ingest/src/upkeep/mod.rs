@@ -16,8 +16,8 @@ use corvid::{Checkpoint, Span};
 use futures::future::select;
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
-use jobs::Runner;
-use ledger::{Contracts, DecoderVersion, FileId, LedgerError, LostSince, Refusal, Segment, State, View, Work};
+use jobs::{Leases, Runner, Setback};
+use ledger::{Contracts, DecoderVersion, FileId, LedgerError, LostSince, Refusal, Segment, State, Task, View, Work};
 use plan::{Job, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::BTreeSet;
@@ -36,10 +36,6 @@ const PAUSES_PER_PLAN: u32 = 5;
 
 /// How long backfill must have been over before its smallest segments are merged, so that the first answers go first.
 const QUIET: Duration = Duration::from_secs(30);
-
-/// The longest pause before a job that keeps failing is tried again: one that answers wait for, and any other.
-const RETRY_SOON: Duration = Duration::from_secs(4);
-const RETRY_LATE: Duration = Duration::from_secs(600);
 
 /// Why a job was left undone.
 #[derive(Debug, thiserror::Error)]
@@ -76,16 +72,6 @@ impl Undone {
     fn is_unbalanced(&self) -> bool {
         matches!(self, Undone::Unpublished(Unpublished::Ledger(LedgerError::Refused(Refusal::Unbalanced(_)))))
     }
-
-    /// What the operator should know.
-    fn problem(&self, job: Job) -> Option<String> {
-        match self {
-            Undone::Unsound(error) => Some(error.to_string()),
-            _ if self.is_unbalanced() => Some(self.to_string()),
-            Undone::Unserved => Some(format!("blocks {} cannot be restored: {self}", job.span())),
-            _ => None,
-        }
-    }
 }
 
 struct Upkeep(Arc<Ingest>);
@@ -94,30 +80,61 @@ impl jobs::Worker for Upkeep {
     type Job = Job;
     type Error = Undone;
 
+    const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
     /// There is always room for one decoding. The tip never stops adding compactions, so a busy node may never end those.
     fn has_room(&self, job: &Job, running: &[Job]) -> bool {
         let decodes = |job: &Job| matches!(job, Job::Decode(..));
         running.len() < 2 * self.0.workers || (decodes(job) && !running.iter().any(decodes))
     }
 
-    async fn perform(&self, job: Job) -> Result<(), Undone> {
+    async fn perform(&self, job: Job, leases: &Leases) -> Result<(), Undone> {
         if !matches!(job, Job::Restore(_)) {
             self.0.until_indexes_have_room().await;
         }
-        self.0.perform(job).await
+        self.0.perform(job, leases).await
     }
 
-    fn back_off(&self, job: &Job, error: &Undone, count: u32) -> Duration {
-        tracing::info!(?job, %error, "a maintenance job was left undone");
-        let lasts = matches!(error, Undone::TooLarge | Undone::Unsound(_)) || error.is_unbalanced();
-        let longest = if lasts { RETRY_LATE } else { RETRY_SOON };
-        (PAUSE / 8).saturating_mul(2u32.saturating_pow(count)).min(longest)
+    fn setback(error: &Undone) -> Setback {
+        match error {
+            Undone::Overtaken | Undone::Ledger(LedgerError::Refused(Refusal::Taken)) => Setback::Taken,
+            Undone::TooLarge => Setback::Needless,
+            Undone::Unsound(_) => Setback::Lasting,
+            _ if error.is_unbalanced() => Setback::Lasting,
+            _ => Setback::Passing,
+        }
+    }
+
+    fn problem(job: &Job, error: &Undone) -> Option<String> {
+        match error {
+            Undone::Unsound(error) => Some(error.to_string()),
+            _ if error.is_unbalanced() => Some(error.to_string()),
+            Undone::Unserved => Some(format!("blocks {} cannot be restored: {error}", job.span())),
+            _ => None,
+        }
+    }
+
+    /// A slow restore is the source's doing, and so makes no node rest.
+    fn is_done(&self, view: &State, job: &Job) -> bool {
+        let mut segments = view.log.segments_in(job.span());
+        match *job {
+            Job::Restore(_) => false,
+            Job::Compact(span) => segments.any(|it| it.span().covers(span)),
+            Job::Convert(_) => segments.all(|it| !view.log.is_in_released_format(it)),
+            Job::Decode(version, _) => {
+                segments.all(|it| it.decodings.get(&version).is_some_and(|it| view.file_loss(it.outcomes).is_none()))
+            }
+        }
+    }
+
+    fn job_of(&self, _: &State, task: &Task) -> Option<Job> {
+        if let &Task::Decode(version, span) = task { Some(Job::Decode(version, span)) } else { None }
     }
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     let upkeep = Upkeep(ingest);
-    let runner = Runner::new(&upkeep);
+    let runner = Runner::new(&upkeep, upkeep.0.ledger.clone(), "upkeep");
     runner.run(keep_planning(&upkeep.0, &runner)).await
 }
 
@@ -157,7 +174,6 @@ async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
             sleep(PAUSES_PER_PLAN * pause).await;
         };
         select(pin!(runner.drain(PAUSES_PER_PLAN * pause)), pin!(decoding_is_due)).await;
-        ingest.ledger.vitals().set_problem("upkeep", runner.find_failure(|&job, error| error.problem(job)));
         timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
     }
 }
@@ -187,13 +203,13 @@ fn seal_stored(
 }
 
 impl Ingest {
-    async fn perform(self: &Arc<Self>, mut job: Job) -> Result<(), Undone> {
+    async fn perform(self: &Arc<Self>, mut job: Job, leases: &Leases) -> Result<(), Undone> {
         let (view, span) = (self.ledger.view(), job.span());
         if !view.log.is_settled_run(span) {
             return Err(Undone::Overtaken);
         }
         if let Job::Decode(version, _) = job {
-            match self.decode(view.clone(), version, span).await {
+            match self.decode(view.clone(), version, span, leases).await {
                 Err(Undone::Unsound(SealError::Damaged(_))) => job = Job::Restore(span),
                 result => return result,
             }
@@ -216,7 +232,7 @@ impl Ingest {
             segments.iter_mut().filter(|_| matches!(job, Job::Restore(_))).for_each(Segment::forget_fingerprints);
             Work::Rewrite(segments)
         };
-        self.replace(view, job, &packed, rewrite).await
+        self.replace(view, job, &packed, leases, rewrite).await
     }
 
     /// Commits `work`, if the job's segments still have the events files that they have in `before`.
@@ -227,12 +243,13 @@ impl Ingest {
         before: View,
         job: Job,
         packed: &[Packed],
+        leases: &Leases,
         work: impl Fn(&mut NewFiles<'_>) -> Work,
     ) -> Result<(), Undone> {
         let files = |view: &State| view.log.segments_in(job.span()).map(|it| it.events).collect::<Vec<_>>();
         let expected = files(&before);
         drop(before);
-        let replacing = jobs::leased(&self.ledger, job.task(), async |grant| {
+        let replacing = leases.hold(job.task(), async |grant| {
             let is_current = |view: &State| files(view) == expected && packed.iter().all(|it| it.is_readable_in(view));
             if !is_current(&self.ledger.view()) {
                 return Err(Undone::Overtaken);
@@ -318,7 +335,13 @@ impl Ingest {
         self.cpu.computed(Class::Urgent, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await
     }
 
-    async fn decode(self: &Arc<Self>, view: View, version: DecoderVersion, span: Span) -> Result<(), Undone> {
+    async fn decode(
+        self: &Arc<Self>,
+        view: View,
+        version: DecoderVersion,
+        span: Span,
+        leases: &Leases,
+    ) -> Result<(), Undone> {
         let mut decoded = Vec::new();
         for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
             let (start, events) = (segment.span().start, self.read(&view, segment.events).await?);
@@ -331,7 +354,7 @@ impl Ingest {
             };
             decoded.push(self.cpu.computed(Class::Urgent, decoding).await?);
         }
-        self.replace(view, Job::Decode(version, span), &[], |files| {
+        self.replace(view, Job::Decode(version, span), &[], leases, |files| {
             Work::Decode(
                 decoded.iter().map(|(start, it, file, legs)| (*start, legs.decoding(it, files.add(file)))).collect(),
             )

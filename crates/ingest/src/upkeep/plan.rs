@@ -4,6 +4,7 @@ use crate::Sizes;
 use crate::fetch::window_of;
 use corvid::{Height, Span, ends_on_checkpoint};
 use imbl::{OrdMap, ordmap::DiffItem};
+use jobs::Workers;
 use ledger::{DecoderVersion, FileId, Node, NodeName, Segment, State, Task};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -67,7 +68,8 @@ pub(super) struct UpkeepPlanner<'a> {
 impl UpkeepPlanner<'_> {
     /// Every job with its owner, in order of urgency. No two overlap.
     pub fn owned_jobs(&self, progress: &mut Progress) -> Vec<(Job, NodeName)> {
-        let with_owner = |(job, first)| Some((job, owner(self.view, first, None)?.clone()));
+        let workers = Workers::of(self.view);
+        let with_owner = |(job, first)| Some((job, owner(self.view, &workers, first, None)?.clone()));
         let mut jobs = Vec::from_iter(self.jobs(progress).into_iter().filter_map(with_owner));
         jobs.sort_unstable();
         jobs
@@ -167,10 +169,16 @@ pub(super) fn most_ranges(view: &State, start: Height) -> u64 {
     if start < view.log.history_end { 1 } else { MERGED_RANGES }
 }
 
-/// The worker that looks after a segment: one that has a copy if there is one, and `but` only if it is alone.
-pub(super) fn owner<'a>(view: &'a State, segment: &Segment, but: Option<&'a NodeName>) -> Option<&'a NodeName> {
-    let holder = view.workers_with(view.files.get(segment.events)?.id).find(|&node| Some(node) != but);
-    let anyone = || jobs::worker_order(view, segment.span().start).into_iter().find(|&node| Some(node) != but);
+/// The worker that looks after a segment: one that has a copy and does not rest if there is one, and `but` only if it is alone.
+pub(super) fn owner<'a>(
+    view: &'a State,
+    workers: &Workers<'a>,
+    segment: &Segment,
+    but: Option<&'a NodeName>,
+) -> Option<&'a NodeName> {
+    let holder =
+        view.workers_with(view.files.get(segment.events)?.id).find(|&node| Some(node) != but && !workers.rests(node));
+    let anyone = || workers.line(segment.span().start).into_iter().find(|&node| Some(node) != but);
     holder.or_else(anyone).or(but.filter(|node| view.nodes.get(node).is_some_and(Node::works)))
 }
 

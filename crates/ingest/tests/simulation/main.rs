@@ -12,6 +12,7 @@ mod invariants;
 mod lag;
 mod liars;
 mod node;
+mod sickness;
 mod slowness;
 mod standstills;
 mod traffic;

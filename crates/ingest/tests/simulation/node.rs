@@ -1,5 +1,6 @@
 //! One run of a node's process: real ingest over a lossy network, which can be paused, cut off and killed.
 
+use crate::sickness::Sickness;
 use crate::world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -37,6 +38,7 @@ pub struct Node {
     /// While it is paused, the tasks that wanted to run.
     paused: Mutex<Option<Vec<Waker>>>,
     tasks: Mutex<Vec<JoinHandle<()>>>,
+    pub sickness: Mutex<Option<Arc<Sickness>>>,
 }
 
 impl Node {
@@ -68,6 +70,7 @@ impl Node {
             cut_off_until: Mutex::new(Instant::now()),
             paused: Mutex::default(),
             tasks: Mutex::default(),
+            sickness: Mutex::default(),
         });
         let accounts = accounts::Upkeep::new(
             admission::JobMemory::of_workers(1),
@@ -215,6 +218,10 @@ impl Ledger for Node {
 #[async_trait]
 impl Store for Node {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, _: Priority) -> Result<Vec<File>, StoreError> {
+        let sickness = self.sickness.lock().clone();
+        if let Some((sickness, lease)) = sickness.zip(self.view().leases.get(files[0].0.epoch).cloned()) {
+            sickness.strike(&lease.task).await?;
+        }
         let view = self.view();
         let mut nodes: Vec<_> = view.nodes.iter().filter(|node| node.takes_writes()).collect();
         nodes.sort_by_key(|node| node.info.name != *self.vitals.node());

@@ -108,7 +108,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller, keeping: &Keeping) -
     let backlog = || accounts::backlog(&view) + accounts::emitters::tables_owed(&view) + locator::backlog(&view);
     let owed = || (backlog(), accounts::unindexed_events(&view));
     let (runs_owed, unindexed_events) = tokio::task::block_in_place(owed);
-    let index_backlog = node.holdings.backlog().await + runs_owed;
+    let index_backlog = node.holdings.backlog().await + runs_owed + view.undecoded_segments();
     let Survey { nodes, inventory, losses, shortfall } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];

@@ -11,13 +11,11 @@ use crate::{blocking, holders};
 use bytes::Bytes;
 use corvid::CHECKPOINT_INTERVAL;
 use futures::{StreamExt, stream};
-use jobs::{Runner, Stalls, Worker, falls_to, leased};
+use jobs::{Leases, Runner, Stalls, Worker, falls_to};
 use ledger::{File, FileId, Grant, NodeName, State, Task, Work};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
-
-const PROBLEM_KEY: &str = "upload";
 
 /// The least time between two plans, and the most.
 const PLAN_SPACING: Duration = Duration::from_millis(20);
@@ -41,9 +39,6 @@ const READS_AT_ONCE: usize = 4;
 const URGENT_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(30);
 
-const RETRY_AFTER: Duration = Duration::from_millis(250);
-const MOST_DOUBLINGS: u32 = 2;
-
 #[derive(Clone, PartialEq)]
 struct Pack {
     /// Whether W needs its files.
@@ -59,7 +54,7 @@ struct Uploader<'a> {
 
 pub(crate) async fn run(node: &Local, archived: &Archived) {
     let uploader = Uploader { node, archived };
-    let (runner, mut stalls) = (Runner::new(&uploader), Stalls::default());
+    let (runner, mut stalls) = (Runner::new(&uploader, node.ledger.clone(), "uploading"), Stalls::default());
     let planner = async {
         loop {
             // Hundreds of workers may have no copies, and need not follow the catalogue.
@@ -72,8 +67,6 @@ pub(crate) async fn run(node: &Local, archived: &Archived) {
             runner.offer(plan(&view, node.name(), &mut stalls, urgent_patience));
             let seen = view.revision;
             drop(view);
-            let problem = |_: &Pack, error: &Setback| matches!(error, Setback::Archive(_)).then(|| error.to_string());
-            node.ledger.vitals().set_problem(PROBLEM_KEY, runner.find_failure(problem));
             _ = tokio::join!(
                 sleep(PLAN_SPACING),
                 timeout(PLAN_INTERVAL, async { _ = node.ledger.view_after(seen).await })
@@ -141,24 +134,23 @@ impl Worker for Uploader<'_> {
     type Job = Pack;
     type Error = Setback;
 
+    const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
     fn has_room(&self, pack: &Pack, running: &[Pack]) -> bool {
         let sizes = || running.iter().filter(|other| other.is_urgent == pack.is_urgent).map(|other| other.bytes);
         sizes().count() < PACKS_AT_ONCE && sizes().sum::<u64>() < BYTES_AT_ONCE
     }
 
-    async fn perform(&self, pack: Pack) -> Result<(), Setback> {
+    async fn perform(&self, pack: Pack, leases: &Leases) -> Result<(), Setback> {
         // During an outage this saves reading the files, and two entries of the ledger.
         if self.archived.is_troubled() {
             self.archived.archive.check().await?;
         }
-        leased(&self.node.ledger, Task::Copy, async |grant| self.send(grant, &pack).await).await
+        leases.hold(Task::Copy, async |grant| self.send(grant, &pack).await).await
     }
 
-    fn back_off(&self, _: &Pack, error: &Setback, count: u32) -> Duration {
-        if count == 1 {
-            tracing::warn!(%error, "cannot upload files");
-        }
-        RETRY_AFTER * (1 << (count - 1).min(MOST_DOUBLINGS))
+    fn problem(_: &Pack, error: &Setback) -> Option<String> {
+        matches!(error, Setback::Archive(_)).then(|| error.to_string())
     }
 
     fn is_same(a: &Pack, b: &Pack) -> bool {
