@@ -117,9 +117,12 @@ impl Asked {
     }
 }
 
-/// For each family and first lacking block, with or without a job: the [stage](Asked::stage) that this node last saw, and since when.
+/// A family, the first block that a fund lacks of it, and whether that fund has a job.
+type Goal = (Family, Height, bool);
+
+/// For each goal, the [stage](Asked::stage) that this node last saw, and since when.
 #[derive(Default)]
-pub struct Progress(Mutex<BTreeMap<(Family, Height, bool), (u64, Instant)>>);
+pub struct Progress(Mutex<BTreeMap<Goal, (u64, Instant)>>);
 
 impl Progress {
     fn standstill(&self, view: &State, asked: &Asked, block: Height) -> Duration {

@@ -83,7 +83,7 @@ struct Queue<W: Worker> {
     /// Another node's, which this one is to race it for.
     raced: Option<W::Job>,
     running: Vec<W::Job>,
-    /// When each of those began.
+    /// When each attempt under way began.
     starts: Vec<Instant>,
     failed: Vec<Failure<W>>,
 }
@@ -229,28 +229,33 @@ impl<'w, W: Worker> Runner<'w, W> {
         let is_done = |view: &State| self.worker.is_done(view, &job);
         let end = match unless(&*self.ledger, is_done, caught(self.worker.perform(job.clone(), &self.leases))).await {
             Some(Ok(Ok(()))) => End::Done,
+            Some(Ok(Err(error))) if W::setback(&error) != Setback::Lasting && is_done(&self.ledger.view()) => {
+                End::Dropped
+            }
             Some(Ok(Err(error))) => End::Failed(error),
             Some(Err(Panicked)) => End::Panicked,
             None => End::Dropped,
         };
-        let took = began.elapsed();
-        if !matches!(end, End::Done) && !is_race && took >= PATIENCE && is_done(&self.ledger.view()) {
+        let (took, is_dropped) = (began.elapsed(), matches!(end, End::Dropped));
+        if is_dropped {
+            self.forget_failures(|failure| !W::is_same(&job, &failure.job));
+        }
+        if is_dropped && !is_race && took >= PATIENCE {
             self.rest.begin();
         }
-        let is_dropped = matches!(end, End::Dropped);
-        let pause = self.worker.pause_after(&job, took, !matches!(end, End::Done));
+        let pause =
+            if is_dropped { Duration::ZERO } else { self.worker.pause_after(&job, took, !matches!(end, End::Done)) };
         self.note(&job, began, end);
         self.leases.release_abandoned().await;
-        if !pause.is_zero() && !is_dropped {
+        if !pause.is_zero() {
             sleep(pause).await;
         }
-        let queue = &mut *self.queue.lock();
-        let nth = queue.running.iter().position(|other| *other == job).expect("it runs");
-        _ = (queue.running.remove(nth), queue.starts.remove(nth));
+        self.queue.lock().running.retain(|other| *other != job);
     }
 
     fn note(&self, job: &W::Job, began: Instant, end: End<W::Error>) {
         let queue = &mut *self.queue.lock();
+        _ = queue.starts.iter().position(|start| *start == began).map(|nth| queue.starts.swap_remove(nth));
         let earlier = queue.failed.extract_if(.., |failure| W::is_same(job, &failure.job)).next();
         let (setback, error, urgent) = match end {
             End::Done | End::Dropped => return,
