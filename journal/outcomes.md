@@ -11,6 +11,12 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [A slow node keeps its job of sums](bugs/slow-node-keeps-its-sums.md) | Fixed for every kind of job. Not run again at 11B events | [sick-workers](sick-workers.md) | `a_job_whose_holder_hangs_is_done_beside_it_and_the_holder_rests` |
+| [A hung first worker stops the close of periods](bugs/hung-first-worker-plans-nothing.md) | Fixed | [sick-workers](sick-workers.md) | `another_worker_plans_sums_while_the_first_is_up_and_does_nothing` |
+| [A node that is cut from the bucket holds up new ABIs](bugs/cut-node-holds-up-new-abis.md) | Fixed | [sick-workers](sick-workers.md) | `a_sick_node_holds_up_no_decoding` |
+| [Full stores refuse every larger fund](bugs/full-stores-refuse-large-funds.md) | Fixed | [sick-workers](sick-workers.md) | `no_sums_are_waited_for_while_the_stores_take_no_writes` |
+| [A new ABI waits for the source](bugs/new-abi-waits-for-the-source.md) | Fixed | | `sums_are_planned_while_a_later_range_waits_for_the_source` |
+| [One panic or one bad file stops other jobs](bugs/one-bad-job-stops-the-others.md) | Fixed | [sick-workers](sick-workers.md) | `a_job_that_panics_everywhere_is_named_and_holds_up_no_other` |
 | [With slow syncs, idle nodes refused most questions](bugs/slow-syncs-hold-every-turn.md) | Fixed | | `questions_that_only_wait_for_slow_syncs_are_all_answered` |
 | [K249: syncs of 2.8 s failed the query log, and made it sync more](bugs/slow-syncs-fail-the-query-log.md) | Fixed for syncs of up to 10 s | | `an_entry_that_waits_for_one_slow_sync_and_then_for_its_own_is_written` |
 | [A standby with the only folder founded no cluster](bugs/standby-with-the-only-folder.md) | Fixed | | `a_standby_founds_a_new_cluster_if_it_alone_has_its_folder` |
@@ -46,7 +52,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [The refill after a restore starved questions](bugs/refill-starves-questions.md) | Open. A fix works in a model, and not at 11B events | [restore-at-size](restore-at-size.md) | `a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy` |
 | [The tip's legs could have a whole run of history refused](bugs/the-tips-legs-in-a-run-of-history.md) | Fixed | [Lone runs](lone-runs.md) | `the_tips_legs_do_not_wait_in_a_run_of_history` |
 | [The search for wallets below zero never let a large cluster fall idle](bugs/suspects-look-back-through-hot-wallets.md) | Fixed | [Design](suspects.md) | `a_job_does_not_look_back_through_a_very_busy_wallet_and_questions_still_judge_it` |
-| [A slow node keeps its job of sums](bugs/slow-node-keeps-its-sums.md) | Open. No fix has been tried | | None |
 | [The locator's last merge waited 70 s after a large backfill](bugs/locator-yielded-to-the-tip.md) | Fixed | [Phases](backfill-phases.md) | `many_workers_merge_without_waiting_for_the_index_by_account` |
 | [A fenced range cost its worker a whole run](bugs/a-fenced-range-cost-a-whole-run.md) | Fixed | [One machine](one-machine.md) | `a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place` |
 | [A write that was advancing was given up](bugs/an-advancing-write-was-given-up.md) | Fixed | [One machine](one-machine.md) | `a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload` |
@@ -229,15 +234,11 @@ Where a row here is about a bug that also has one further down, this one is the 
 | A limit on the rate leaves most of it unused | Open | | `known_issue_calls_that_were_booked_while_refused_hold_up_all_later_ones` |
 | A long quota has a large block begun again and again | Open | | `known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched` |
 | A head that is slightly behind is taken for a fork | Open | | `known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork` |
-| Full stores refuse every larger fund | Open | | `known_issue_sums_that_cannot_be_stored_are_waited_for_again_and_again` |
-| A new ABI waits for the source | Open | | `known_issue_no_sums_are_planned_while_a_range_waits_for_the_source` |
-| A hung first worker stops the close of periods | Open | | `known_issue_nobody_plans_sums_while_the_first_worker_is_up_and_does_nothing` |
 | A node that is cut from the bucket holds up all sign-offs | Open | | None |
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
 | A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
 | A hung disk stops its whole node | Open | | None |
-| A node that is cut from the bucket holds up new ABIs | Open | | None |
 | Small attachments overrun a small cache | Open | | None |
 | K265: a restore of 11 billion events serves badly for minutes | Open | | None |
 

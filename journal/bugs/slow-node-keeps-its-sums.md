@@ -1,10 +1,15 @@
 # A slow node keeps its job of sums, and is sent copies meanwhile
 
-**Found by** [the fourth run at 11 billion events](../where-the-time-goes.md#the-fourth-run). It is open, and no fix has been tried.
+**Found by** [the fourth run at 11 billion events](../where-the-time-goes.md#the-fourth-run).
 
 **How it shows.** One machine lost about 60% of its CPU to its host. It had the last jobs of sums for three minutes, while 94 others were idle, and the last fund got `not_ready` until 476 s.
 Its reads from sound stores took 10 to 13 s each. Meanwhile up to 88 nodes moved copies to even out the disks, and it received 100 MB/s of them.
 
 **Cause, by reading the logs.** A lease is kept by any progress, however slow, and nobody runs a job of sums beside its holder. The balancing seems to pick the emptiest store, which the slowest worker is.
 
-**To repeat it on one machine,** which we have not yet done: backfill on twelve nodes, and let one run a tenth of the time from the start, as `harness mixed --faults slow` does. Compare the time from W to the last fund's answer with that of a run in which the node is killed.
+**Repeated on one machine.** Eight nodes backfilled 26 million events. A node that is stopped most of the time hardly shows it, since it is as slow to take work as to do it. It shows if the node shares one core with busy loops:
+its heartbeats and its requests for leases then run at the usual priority, and its jobs at a low one. Beside two loops, nothing was owed 12.6 s after W, and beside eight 49 s after.
+
+**Fix.** [An idle worker races the holder, which then rests](../sick-workers.md).
+
+**Tests.** `a_job_whose_holder_hangs_is_done_beside_it_and_the_holder_rests`, and `a_sick_node_holds_up_no_merge` with its neighbours.
