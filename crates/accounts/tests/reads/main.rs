@@ -509,6 +509,18 @@ async fn a_question_leaves_many_runs_to_the_writer_of_the_table() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn another_worker_writes_the_table_of_emitters_if_its_writer_does_nothing() {
+    let world = World::new(6, ReadConfig { least_table_cost: 0, ..ReadConfig::default() }).await;
+    let rank = |name: &ledger::NodeName| jobs::rendezvous_hash(jobs::scatter(Family::Balances), name);
+    let mut names = (0..).map(|nth| ledger::NodeName::from(format!("idle {nth}").as_str()));
+    let (name, address) = (names.find(|name| rank(name) < rank(&"a".into())).unwrap(), String::new());
+    let roles = ledger::Roles { ledger: false, worker: true, store: false, query: false };
+    world.ledger.join(ledger::NodeInfo { name, address, zone: None, roles });
+    world.index(&[windows(0, 6)], 2, None).await;
+    world.until_tables_cover(&[windows(0, 6)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_table_of_emitters_takes_the_runs_beyond_a_hole_too() {
     let mut world = World::new(2, ReadConfig { least_table_cost: 0, ..ReadConfig::default() }).await;
     world.backfill(4).await;

@@ -6,6 +6,7 @@ use crate::{index, on_virtual_time};
 use ledger::runs::RunTask;
 use ledger::{DecoderVersion, Ledger, State, Task};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use store::StoreError;
@@ -123,5 +124,27 @@ fn a_merge_that_panics_everywhere_is_named_and_makes_no_node_rest_and_later_ones
             let problems = &state.nodes.get(node.vitals().node()).unwrap().health.problems;
             assert!(node.is_sound() && problems.iter().any(|it| it.contains("keeps failing")), "{problems:?}");
         }
+    });
+}
+
+/// The write of one shard takes ten minutes, on any node.
+#[test]
+fn a_job_that_is_long_everywhere_ends_and_is_begun_only_a_few_times() {
+    on_virtual_time(async {
+        let (world, long) = (world(0), Arc::new(Mutex::new(None)));
+        let (nodes, first) = (start(&world, &[honest(&world)]), long.clone());
+        let is_long = move |task: &Task| is_shard(task) && first.lock().get_or_insert(task.clone()) == task;
+        let sickness = Sickness::new(Symptom::Crawls, is_long);
+        nodes.iter().for_each(|node| *node.sickness.lock() = Some(sickness.clone()));
+        world.until("begun", PATIENCE, |_| long.lock().is_some()).await;
+        let (task, attempts) = (long.lock().clone().unwrap(), Mutex::new(BTreeSet::new()));
+        let has_ended = |state: &State| {
+            let epochs = Vec::from_iter(state.leases.rivals(&task).map(|lease| lease.epoch));
+            assert!(epochs.len() <= 2);
+            attempts.lock().extend(epochs);
+            runs::is_merged::<accounts::Upkeep>(state, &index::config().merges)
+        };
+        world.until("merged", 7 * PATIENCE, has_ended).await;
+        assert!((2..=5).contains(&attempts.lock().len()), "{attempts:?}");
     });
 }
