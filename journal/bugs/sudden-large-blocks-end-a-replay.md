@@ -1,4 +1,4 @@
-# Large blocks after quiet ones end a replay
+# Large blocks after quiet ones ended a replay
 
 **Found by** an independent test of clients and connectors, run by a model on 0.7.0.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Quiet blocks grow a batch to 64 blocks, whose receipts then pass [the limit of 256 MiB](large-receipts-stop-w.md). Each attempt begins its range again, so the same quiet blocks grow the batch again.
 
-**Fix.** None has been tried.
+**Fix.** If a batch is too large, the client gives the first eighth of its blocks, and its caller asks for the rest. Joining the parts in the client was rejected, since a liar could then have it hold 64 blocks of the largest size.
+The next batch is also sized by the blocks' bytes. It went only by the number of logs, and these blocks have three.
 
-**Test.** `known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill`. It shows one attempt's reads.
+**Test.** `a_batch_that_large_blocks_overfill_gives_its_first_blocks`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only status 429 and a list of wordings slowed the client. Any other failure was sent again at once, and after six tries its work was dropped.
 
-**Fix.** [Refusals in a row slow the calls](../../docs/internals/ethereum.md#refusals), whatever they say. Slowing for every single one was rejected by arithmetic: an endpoint that fails one request
+**Fix.** Refusals in a row slow the calls, whatever they say. Slowing for every single one was rejected by arithmetic: an endpoint that fails one request
 in seven by chance would sink to a request a second. With two in a row, that takes one in three. A plain call tells a limit from a call that always fails. `eth_chainId` would be cheaper, but gateways answer it for free.
 
 | The limit comes as | Seconds for 256 blocks before, in a release build | After, in a debug build | Calls refused after |
@@ -40,4 +40,4 @@ While calls are answered, that time now also halves every 0.5 s. One debug build
 These runs vary too much to rank the rows, and the old rule did not fail in them. The gain is plain behind a token bucket of 100 calls a second: 4,096 blocks took 47 and 49 s, where they had taken 74 and 79 s. The limit allows 41 s.
 The cost is about a quarter more refused calls.
 
-**Test.** `calls_stay_slow_while_they_are_refused_and_are_fast_again_soon_after`, on a paused clock.
+That covered only this script. [One controller](../pacing-an-endpoint.md) has since replaced both rules.

@@ -1,23 +1,25 @@
 //! JSON-RPC calls to one endpoint, in batches as large and as frequent as it takes.
 
+use crate::batching::MOST_CALLS;
+use crate::dispatch::{Calls, Dispatcher, LONG_PATIENCE, Manner, SHORT_PATIENCE};
 use crate::json::AtMost;
-use crate::throttle::{MOST_CALLS, Throttle};
+use crate::pace::Lane;
+use crate::silence::{self, Silences};
 use crate::{Error, Head, Http, http};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
+use std::marker::PhantomData;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::Instant;
 
-/// How long a limit on the rate is waited out while the endpoint answers no call, unless the client is given more.
-const PATIENCE: Duration = Duration::from_secs(10);
-
-/// How often a call is sent by itself before its failure counts, and the first pause between two tries, which doubles.
-const TRIES: u32 = 6;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// Behind a limit, a poll is one call in so many, unless that would take longer than this.
+const CALLS_FOR_A_POLL: u32 = 40;
+const LONGEST_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How geth, reth, Erigon, Nethermind, Besu and anvil say that a contract failed.
 const CONTRACT_FAILURES: &[&str] = &[
@@ -53,14 +55,21 @@ pub(crate) enum NoResult {
 
 type Answer<T> = Result<Result<T, NoResult>, Error>;
 
+/// Its clones share all that has been learnt of the endpoint.
+#[derive(Clone)]
 pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    manner: Manner,
+}
+
+pub(crate) struct Shared {
     http: Http,
     name: String,
-    throttle: Mutex<Throttle>,
-    patience: Duration,
-    pub(crate) batch_blocks: AtomicU64,
+    dispatcher: Dispatcher,
+    silences: Mutex<Silences>,
+    pub batch_blocks: AtomicU64,
     /// How many times in a row receipts could only be had one by one.
-    pub(crate) single_receipts: AtomicU64,
+    pub single_receipts: AtomicU64,
 }
 
 #[derive(Deserialize)]
@@ -85,10 +94,8 @@ impl<T> Reply<T> {
         if code == 3 || says(CONTRACT_FAILURES) {
             // This comes first, since the rest of the message is the contract's to choose.
             Ok(Err(NoResult::Reverted))
-        } else if code == 429
-            || (code == -32005 && !says(&["size", "too big", "too large"]))
-            || says(&["rate limit", "too many requests", "request limit", "per second"])
-        {
+        } else if matches!(code, 429 | -32005) {
+            // HTTP's code and EIP-1474's. A limit with any other is met in the same way, and only named differently.
             Err(Error::RateLimited)
         } else if code == 4444
             || says(&["pruned", "missing trie node", "header not found", "unknown block", "block not found"])
@@ -103,38 +110,50 @@ impl<T> Reply<T> {
 impl Client {
     pub fn new(http: impl Into<Http>) -> Self {
         let http = http.into();
-        Self {
+        let shared = Shared {
             name: http::origin(http.url()),
             http,
-            throttle: Mutex::new(Throttle::new()),
-            patience: PATIENCE,
+            dispatcher: Dispatcher::new(),
+            silences: Mutex::default(),
             batch_blocks: AtomicU64::new(1),
             single_receipts: AtomicU64::new(0),
-        }
+        };
+        Self { shared: shared.into(), manner: Manner { lane: Lane::Prompt, patience: SHORT_PATIENCE } }
     }
 
     /// For a caller that has no other endpoint to turn to while this one limits the rate.
     pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+        Self { manner: Manner { patience, ..self.manner }, ..self }
+    }
+
+    /// For a caller that would lose what it has fetched if it gave up. It waits for a quota's next period.
+    pub(crate) fn patient(&self) -> Self {
+        self.clone().with_patience(self.manner.patience.max(LONG_PATIENCE))
+    }
+
+    /// For a long stream of calls, behind which the other calls do not queue.
+    pub fn bulk(&self) -> Self {
+        Self { shared: self.shared.clone(), manner: Manner { lane: Lane::Bulk, ..self.manner } }
     }
 
     /// How many calls it takes in one request.
     pub fn batch_calls(&self) -> usize {
-        self.throttle.lock().calls()
+        self.shared.dispatcher.batching.lock().most()
     }
 
     /// Its origin.
     pub fn name(&self) -> &str {
-        &self.name
+        &self.shared.name
     }
 
     pub fn is_local(&self) -> bool {
-        http::is_loopback(self.http.url())
+        http::is_loopback(self.shared.http.url())
     }
 
     /// How often to ask it for news. A provider charges for each call.
     pub fn poll_interval(&self) -> Duration {
-        Duration::from_millis(if self.is_local() { 100 } else { 1000 })
+        let usual = Duration::from_millis(if self.is_local() { 100 } else { 1000 });
+        (self.shared.dispatcher.pace.lock().spacing() * CALLS_FOR_A_POLL).clamp(usual, LONGEST_POLL_INTERVAL)
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &'static str, params: Value) -> Result<Option<T>, Error> {
@@ -146,96 +165,56 @@ impl Client {
         Ok(self.answers(calls).await?.into_iter().map(Result::ok).collect())
     }
 
-    /// The answer to each call. What a batch leaves unanswered is asked again in smaller ones, down to a call by itself,
-    /// and that is repeated a few times.
-    ///
-    /// Any refusals slow the calls, since a limit on the rate can have any words. Those that are known only save time.
     pub(crate) async fn answers<T: DeserializeOwned>(&self, calls: &[Call]) -> Result<Vec<Result<T, NoResult>>, Error> {
-        let mut results = Vec::from_iter(calls.iter().map(|_| Err(NoResult::Lacking)));
-        let (mut open, mut deadline) = (Vec::from_iter(0..calls.len()), Instant::now() + self.patience);
-        let (mut retry, mut room) = (Retry::default(), http::MOST_BYTES);
-        while !open.is_empty() {
-            let wanted = retry.smaller.unwrap_or(usize::MAX).min(open.len());
-            let (count, start) = self.throttle.lock().reserve(wanted, self.patience).ok_or(Error::RateLimited)?;
-            if start > Instant::now() {
-                sleep_until(start).await;
+        let mut posts = Posts { endpoint: &self.shared, calls, room: http::MOST_BYTES, answer: PhantomData };
+        self.shared.dispatcher.run(&mut posts, calls.len(), self.manner).await
+    }
+}
+
+struct Posts<'a, T> {
+    endpoint: &'a Shared,
+    calls: &'a [Call],
+    /// The results of many replies may take no more memory than those of one.
+    room: usize,
+    answer: PhantomData<T>,
+}
+
+impl<T: DeserializeOwned> Calls for Posts<'_, T> {
+    type Answer = Result<T, NoResult>;
+
+    async fn send(&mut self, ids: &[usize]) -> Vec<Answer<T>> {
+        let answers = self.endpoint.post(self.calls, ids).await.and_then(|(answers, bytes)| {
+            if answers.iter().any(Result::is_ok) {
+                self.room = self.room.checked_sub(bytes).ok_or(Error::TooLarge)?;
             }
-            let (ids, sent) = (Vec::from_iter(open.drain(..count)), Instant::now());
-            let posted = self.post(calls, &ids).await;
-            let (answers, bytes) = posted.unwrap_or_else(|error| (ids.iter().map(|_| Err(error)).collect(), 0));
-            let answered = answers.iter().filter(|answer| answer.is_ok()).count();
-            if answered > 0 {
-                // The results of many replies may take no more memory than those of one.
-                room = room.checked_sub(bytes).ok_or(Error::Malformed)?;
-            }
-            let mut failure = None;
-            for (id, answer) in ids.into_iter().zip(answers) {
-                match answer {
-                    Ok(result) => (results[id], deadline) = (result, Instant::now() + self.patience),
-                    Err(error) => {
-                        failure = failure.filter(|_| error != Error::RateLimited).or(Some(error));
-                        open.push(id);
-                    }
-                }
-            }
-            let Some(error) = failure else {
-                let mut throttle = self.throttle.lock();
-                throttle.note_answer(sent);
-                std::mem::take(&mut retry).smaller.into_iter().for_each(|calls| throttle.limit_to(calls));
-                continue;
-            };
-            if error.is_outage() || error.is_unknown_method() {
-                return Err(error);
-            }
-            if error != Error::RateLimited {
-                retry.slowdowns += u32::from(self.throttle.lock().note_refusal(sent, answered, count));
-                match retry.pause_after(error, count) {
-                    Some(pause) => sleep(pause).await,
-                    None if Instant::now() < deadline && self.is_worth_waiting(&mut retry).await => {}
-                    None => return Err(error),
-                }
-                continue;
-            }
-            let mut throttle = self.throttle.lock();
-            throttle.note_too_fast(sent);
-            retry.refusals += 1;
-            // A limit on the rate may count each call, and refuse a batch for good.
-            if retry.refusals > 2 && count > 1 {
-                throttle.limit_to(count.div_ceil(2));
-            } else if retry.refusals > 2 && Instant::now() > deadline {
-                return Err(error);
-            }
-        }
-        Ok(results)
+            Ok(answers)
+        });
+        answers.unwrap_or_else(|error| ids.iter().map(|_| Err(error)).collect())
     }
 
-    /// Tells a call that is refused for the rate from one that always is, by whether a plain call is refused as well.
-    async fn is_worth_waiting(&self, retry: &mut Retry) -> bool {
-        if retry.has_control_passed {
-            self.throttle.lock().excuse(retry.slowdowns);
-            return false;
-        }
-        // One that has never answered is more likely to refuse the key.
-        if !self.throttle.lock().has_answered() {
-            return false;
-        }
-        let Some((_, start)) = self.throttle.lock().reserve(1, self.patience) else { return false };
-        sleep_until(start).await;
-        let control = self.post::<Head>(&[("eth_getBlockByNumber", json!(["latest", false]))], &[0]).await;
-        // The limit may have ended just now, so the call has one more try.
-        retry.has_control_passed = control.is_ok_and(|(answers, _)| answers[0].is_ok());
-        true
+    /// `eth_chainId` would be cheaper, but gateways answer it for free.
+    async fn send_control(&mut self) -> Result<(), Error> {
+        let control = [("eth_getBlockByNumber", json!(["latest", false]))];
+        self.endpoint.post::<Head>(&control, &[0]).await?.0.remove(0).map(drop)
     }
+}
 
+impl Shared {
     /// Sends the calls with these `ids` in one request, and gives an answer for each, and the reply's size.
     async fn post<T: DeserializeOwned>(&self, calls: &[Call], ids: &[usize]) -> Result<(Vec<Answer<T>>, usize), Error> {
         let call = |&id: &usize| json!({"jsonrpc": "2.0", "id": id, "method": calls[id].0, "params": calls[id].1});
         // Some endpoints take no batch at all.
         let request = if let [id] = ids { call(id) } else { ids.iter().map(call).collect() };
-        let silence = self.throttle.lock().silence();
+        let asked = Vec::from_iter(ids.iter().map(|&id| &calls[id]));
+        let (began, silence) = (Instant::now(), self.silences.lock().allowed(&asked));
         let text = self.exchange(&request, silence).await;
-        if text == Err(Error::Silent) {
-            self.throttle.lock().note_silence(silence, ids.len());
+        match text {
+            Ok(_) => self.silences.lock().note_reply(&asked, began.elapsed()),
+            Err(Error::Silent) => self.silences.lock().note_time_out(&asked),
+            Err(_) => {}
+        }
+        if text == Err(Error::Silent) && silence == silence::LONGEST && ids.len() > 1 {
+            self.dispatcher.batching.lock().limit_to(ids.len().div_ceil(2));
         }
         let (text, mut answers, mut unaddressed) = (text?, Vec::from_iter(ids.iter().map(|_| None)), Error::Malformed);
         for reply in parse::<T>(&text)? {
@@ -250,47 +229,23 @@ impl Client {
     async fn exchange(&self, request: &Value, silence: Duration) -> Result<String, Error> {
         let response = self.http.send(self.http.client().post(self.http.url().clone()).json(request), silence).await?;
         if let Some(pause) = http::retry_after(&response) {
-            self.throttle.lock().pause(pause);
+            self.dispatcher.pace.lock().hold(pause);
         }
         match response.status() {
             StatusCode::OK => self.http.read(response, silence).await,
             StatusCode::TOO_MANY_REQUESTS => Err(Error::RateLimited),
-            // Some send every JSON-RPC error with this.
-            status @ StatusCode::BAD_REQUEST => {
-                let has_refusal =
-                    |text: &String| parse::<IgnoredAny>(text).is_ok_and(|all| all.iter().any(|it| it.error.is_some()));
+            // Some send every JSON-RPC error with status 400, and some that for an unknown method with a status of its own.
+            status if status.is_client_error() => {
+                let counts =
+                    |it: &Refusal| status == StatusCode::BAD_REQUEST || Error::Refused(it.code).is_unknown_method();
+                let has_refusal = |text: &String| {
+                    parse::<IgnoredAny>(text)
+                        .is_ok_and(|all| all.iter().any(|it| it.error.as_ref().is_some_and(counts)))
+                };
                 self.http.read(response, silence).await.ok().filter(has_refusal).ok_or(Error::Status(status.as_u16()))
             }
             status => Err(Error::Status(status.as_u16())),
         }
-    }
-}
-
-/// What has gone wrong since a request was last answered whole.
-#[derive(Default)]
-struct Retry {
-    /// For the rate.
-    refusals: u32,
-    failed_batches: u32,
-    failed_singles: u32,
-    /// How often those two have slowed the calls.
-    slowdowns: u32,
-    has_control_passed: bool,
-    /// The batches to try now. Other callers learn of it only if that helps, since an outage says nothing of their size.
-    smaller: Option<usize>,
-}
-
-impl Retry {
-    /// How long to wait after a request of `count` calls has failed, unless that is the end.
-    fn pause_after(&mut self, error: Error, count: usize) -> Option<Duration> {
-        if count > 1 {
-            self.failed_batches += 1;
-            self.smaller = (self.failed_batches > 1).then(|| count.div_ceil(2));
-            return Some(Duration::ZERO);
-        }
-        self.failed_singles += 1;
-        let goes_on = error.may_pass() && self.failed_singles < TRIES;
-        goes_on.then(|| FIRST_PAUSE * (1 << (self.failed_singles - 1)))
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-/// The largest reply. Sixty million gas buys 160,000 logs, which take about 70 MB.
+/// The largest reply. A block with more receipts is fetched in parts. One transaction of 60 million gas has at most 70 MB.
 pub(crate) const MOST_BYTES: usize = 256 << 20;
 /// Only so many of an endpoint's replies may be larger than this at once, so that endless ones cannot fill a node.
 const LARGE_REPLIES: usize = 2;
@@ -105,6 +105,9 @@ impl Http {
     }
 
     pub(crate) async fn read(&self, mut response: Response, silence: Duration) -> Result<String, Error> {
+        if response.content_length().is_some_and(|bytes| bytes > MOST_BYTES as u64) {
+            return Err(Error::TooLarge);
+        }
         let is_gzip = response.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
         let (mut gzip, mut permit) = (is_gzip.then(|| GzDecoder::new(Vec::new())), None);
         let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(LARGE_BYTES as u64) as usize);
@@ -120,7 +123,7 @@ impl Http {
                     body.extend_from_slice(piece);
                 }
                 if body.len() > MOST_BYTES {
-                    return Err(Error::Malformed);
+                    return Err(Error::TooLarge);
                 } else if body.len() > LARGE_BYTES && permit.is_none() {
                     permit = Some(within(silence, self.large_replies.acquire()).await?);
                 }

@@ -3,14 +3,17 @@
 //! A URL may hold a key, and an endpoint's messages may repeat it. So no error or log line here has more of a URL than
 //! its origin, more of a refusal than its code, or any other text that an endpoint chose.
 
+mod batching;
 mod blocks;
 mod choice;
 mod client;
+mod dispatch;
 mod http;
 mod json;
+mod pace;
 pub mod signer;
+mod silence;
 mod state;
-mod throttle;
 
 pub use blocks::Head;
 pub use choice::Choice;
@@ -38,6 +41,8 @@ pub enum Error {
     Refused(i64),
     #[error("sends malformed replies")]
     Malformed,
+    #[error("sends replies that are too large")]
+    TooLarge,
 }
 
 impl Error {

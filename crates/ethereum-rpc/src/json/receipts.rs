@@ -67,7 +67,7 @@ impl<'de> Visitor<'de> for Receipts {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
         while let Some(object) = items.next_element()? {
-            self.is_flawed = self.is_flawed || self.push(&object).is_none();
+            self.add(&object);
         }
         Ok(self)
     }
@@ -80,6 +80,25 @@ impl Receipts {
 
     pub fn are_fewer_than(&self, count: usize) -> bool {
         self.receipts.len() < count && !self.is_flawed
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        let Self { receipts, state_roots, counts, body, hash_ends, .. } = self;
+        size_of_val(&receipts[..])
+            + size_of_val(&state_roots[..])
+            + size_of_val(&counts[..])
+            + size_of_val(&hash_ends[..])
+            + body.len()
+    }
+
+    /// Adds the next receipt from its own text.
+    pub fn add_text(&mut self, text: &str) -> serde_json::Result<()> {
+        serde_json::from_str(text).map(|object| self.add(&object))
+    }
+
+    fn add(&mut self, object: &Object<'_>) {
+        self.is_flawed = self.is_flawed || self.push(object).is_none();
     }
 
     fn push(&mut self, object: &Object<'_>) -> Option<()> {

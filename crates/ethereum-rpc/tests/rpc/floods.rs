@@ -42,11 +42,11 @@ async fn no_list_in_a_block_is_kept_if_its_items_are_empty() {
     assert_eq!(futures::future::join_all(trials).await, [Some(Error::Malformed); 7]);
 }
 
-/// Block 1 is small. The reply with any other block's receipts has so many `bytes` more.
+/// Block 1 is small. Each receipt of any other block has so many `bytes` more. A block has so many `transactions`.
 ///
 /// Replies are streamed, since a busy machine could take so long to join their parts that the endpoint counts as silent.
-async fn with_large_receipts(bytes: usize) -> Url {
-    let (small, receipt) = crate::receipts::block(true.into());
+async fn with_large_receipts(transactions: usize, bytes: usize) -> Url {
+    let (small, receipt) = crate::receipts::block_of(transactions, true.into());
     let padded = Bytes::from(format!(r#"{{"padding":"{}","#, "x".repeat(bytes)));
     let reply = move |call: &Value| {
         let mut block = small.clone();
@@ -55,8 +55,14 @@ async fn with_large_receipts(bytes: usize) -> Url {
             block["hash"] = json!(serde_json::from_value::<Header>(block.clone()).unwrap().hash_slow());
         }
         let text = answer(call, &|method, _| crate::receipts::result(method, &block, &receipt)).to_string();
-        let is_large = call["method"] != "eth_getBlockByNumber" && call["params"][0] != small["hash"];
-        if is_large { vec![padded.clone(), Bytes::from(text).slice(1..)] } else { vec![text.into()] }
+        if call["method"] == "eth_getBlockByNumber" || call["params"][0] == small["hash"] {
+            return vec![text.into()];
+        }
+        let copies = if call["method"] == "eth_getBlockReceipts" { transactions } else { 1 };
+        let (before, after) = text.split_once(&receipt.to_string()).unwrap();
+        let large = vec![padded.clone(), Bytes::from(receipt.to_string()).slice(1..)];
+        let receipts = vec![large; copies].join(&Bytes::from(","));
+        [vec![before.to_owned().into()], receipts, vec![after.to_owned().into()]].concat()
     };
     serve(move |request| {
         let batch = |calls: &Vec<Value>| {
@@ -69,20 +75,26 @@ async fn with_large_receipts(bytes: usize) -> Url {
     .await
 }
 
-#[tokio::test]
-async fn known_issue_a_block_with_over_256_mib_of_receipts_is_called_malformed() {
-    let client = Client::new(with_large_receipts(256 << 20).await);
-    assert!(client.blocks(Span::single(1), Network::of(1)).await.is_ok());
-    assert_eq!(client.blocks(Span::single(2), Network::of(1)).await.err(), Some(Error::Malformed));
+/// The heights of the blocks that it gives of `span`, which must all match their headers.
+async fn verified(client: &Client, span: Span) -> Result<Vec<u64>, Error> {
+    let blocks = client.blocks(span, Network::of(1)).await?.into_iter();
+    Ok(blocks.map(|block| block.unwrap().verify().map_err(|(error, _)| error).unwrap().header.height).collect())
 }
 
-/// Each attempt of a replay begins its range again, so it reads the quiet blocks again too.
 #[tokio::test]
-async fn known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill() {
-    let (client, network) = (Client::new(with_large_receipts(4200 << 10).await), Network::of(1));
-    assert!(client.blocks(Span::single(2), network).await.is_ok());
-    for _ in 0..6 {
-        client.blocks(Span::single(1), network).await.unwrap();
-    }
-    assert_eq!(client.blocks(Span::new(2, 2 + client.batch_blocks()), network).await.err(), Some(Error::Malformed));
+async fn a_block_with_over_256_mib_of_receipts_is_fetched_in_parts() {
+    let client = Client::new(with_large_receipts(9, 29 << 20).await);
+    assert_eq!(verified(&client, Span::single(2)).await, Ok(vec![2]));
+}
+
+#[tokio::test]
+async fn one_receipt_of_over_256_mib_is_not_kept() {
+    let client = Client::new(with_large_receipts(1, 256 << 20).await);
+    assert_eq!(verified(&client, Span::single(2)).await, Err(Error::TooLarge));
+}
+
+#[tokio::test]
+async fn a_batch_that_large_blocks_overfill_gives_its_first_blocks() {
+    let client = Client::new(with_large_receipts(1, 4200 << 10).await);
+    assert_eq!(verified(&client, Span::new(2, 66)).await, Ok(Vec::from_iter(2..10)));
 }

@@ -48,6 +48,12 @@ async fn an_error_with_status_200_is_no_answer_and_pruned_history_is_absent() {
 }
 
 #[tokio::test]
+async fn an_unknown_method_is_known_by_its_code_under_any_status_of_refusal() {
+    let url = serve(|call| (StatusCode::FORBIDDEN, Json(refusal(&call["id"], -32601, "no"))).into_response()).await;
+    assert_eq!(Client::new(url).call::<u32>("echo", json!([1])).await, Err(Error::Refused(-32601)));
+}
+
+#[tokio::test]
 async fn a_compressed_reply_is_read_whole() {
     let url = serve(|request| {
         let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
@@ -176,7 +182,7 @@ async fn a_call_that_is_always_refused_is_not_waited_for() {
 }
 
 #[tokio::test]
-async fn known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched() {
+async fn a_quota_that_outlasts_the_patience_costs_nothing_that_was_fetched() {
     static QUOTA: AtomicU32 = AtomicU32::new(10);
     let reply = |call: &Value| match QUOTA.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) {
         Ok(_) => echo(call),
@@ -188,12 +194,9 @@ async fn known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched()
     });
     let client = Client::new(url.await).with_patience(Duration::from_millis(200));
     let calls = Vec::from_iter((0..15).map(|nth| ("echo", json!([nth]))));
-    // Two quotas would do.
-    for _ in 0..3 {
-        while QUOTA.load(Relaxed) > 0 {
-            assert_eq!(client.call_all::<u32>(&calls).await, Err(Error::RateLimited));
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        QUOTA.store(10, Relaxed);
-    }
+    let renewing = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        QUOTA.fetch_add(5, Relaxed)
+    };
+    assert_eq!(tokio::join!(client.call_all::<u32>(&calls), renewing).0, Ok((0..15).map(Some).collect()));
 }

@@ -17,7 +17,7 @@ pub fn block(status: Eip658Value) -> (Value, Value) {
 }
 
 /// The same with so many equal transactions.
-fn block_of(count: usize, status: Eip658Value) -> (Value, Value) {
+pub fn block_of(count: usize, status: Eip658Value) -> (Value, Value) {
     let transactions = vec![TxEnvelope::from(TxLegacy::default().into_signed(Signature::test_signature())); count];
     let receipts =
         vec![ReceiptEnvelope::Legacy(Receipt { status, cumulative_gas_used: 1, logs: Vec::new() }.with_bloom()); count];

@@ -24,6 +24,10 @@ use tokio::time::{Instant, sleep, timeout};
 const LOCAL_BATCHES: usize = 2;
 const REMOTE_BATCHES: usize = 4;
 
+/// How long backfill waits for the only endpoint while that answers no call. Other nodes may take all that it allows,
+/// and giving up would only drop the blocks that have come.
+const SOLE_PATIENCE: Duration = Duration::from_secs(600);
+
 /// Headers from which the density of a span is guessed, and the gas that mainnet uses for each log.
 const DENSITY_SAMPLES: u32 = 64;
 const GAS_PER_LOG: u64 = 40_000;
@@ -36,6 +40,8 @@ pub struct EthereumEndpoint(Arc<Shared>);
 
 struct Shared {
     client: Client,
+    /// The same, for backfill.
+    bulk: Client,
     signers: Arc<Signers>,
     ledger: Arc<dyn Ledger>,
     /// What it last said that its chain is. 0 until it has.
@@ -50,6 +56,7 @@ impl EthereumEndpoint {
         urls.iter().map(move |url| {
             let (client, signers) = (Client::new(super::http::connect(url)), signers.clone());
             Self(Arc::new(Shared {
+                bulk: if urls.len() == 1 { client.bulk().with_patience(SOLE_PATIENCE) } else { client.bulk() },
                 client,
                 signers,
                 ledger: ledger.clone(),
@@ -66,7 +73,7 @@ impl EthereumEndpoint {
         is_whole: bool,
         priority: Priority,
     ) -> impl Stream<Item = Result<Vec<Frame>, SourceError>> {
-        let (shared, mut start) = (self.0.clone(), span.start);
+        let (shared, this, mut start) = (self.0.clone(), self.0.clone(), span.start);
         let at_once = shared.batches_at_once();
         let parts = std::iter::from_fn(move || {
             let most = shared.batch_blocks(is_whole);
@@ -74,11 +81,22 @@ impl EthereumEndpoint {
             (start < end).then(|| Span::new(std::mem::replace(&mut start, end), end))
         });
         let batches = stream::iter(parts).map(move |part| self.0.clone().batch(part, is_whole, priority));
-        stream::unfold(Some(batches.buffered(at_once)), |batches| async move {
-            let mut batches = batches?;
-            let batch = batches.next().await?;
-            let goes_on = matches!(batch, Ok((_, true)));
-            Some((batch.map(|(frames, _)| frames), goes_on.then_some(batches)))
+        // The rest of a batch that ended early is asked for before the next. It may only have been too large.
+        stream::unfold(Some((batches.buffered(at_once), None)), move |state| {
+            let shared = this.clone();
+            async move {
+                let (mut batches, rest) = state?;
+                let batch = match rest {
+                    Some(rest) => shared.batch(rest, is_whole, priority).await,
+                    None => batches.next().await?,
+                };
+                let next = match &batch {
+                    Ok((_, rest)) if rest.is_empty() => Some((batches, None)),
+                    Ok((frames, rest)) if is_whole && !frames.is_empty() => Some((batches, Some(*rest))),
+                    _ => None,
+                };
+                Some((batch.map(|(frames, _)| frames), next))
+            }
         })
     }
 }
@@ -152,18 +170,19 @@ impl Shared {
         if is_whole { calls.min(self.client.batch_blocks()) } else { calls }
     }
 
-    /// The frames of `part`, which crosses no checkpoint, and whether the endpoint had them all.
+    /// The frames of `part`, which crosses no checkpoint, and those of its blocks that did not come.
     async fn batch(
         self: Arc<Self>,
         part: Span,
         is_whole: bool,
         priority: Priority,
-    ) -> Result<(Vec<Frame>, bool), SourceError> {
+    ) -> Result<(Vec<Frame>, Span), SourceError> {
         // The tip takes its checkpoints from the ledger.
         let signing = (ends_on_checkpoint(part.end) && priority != Priority::Tip).then(|| self.checkpoint(part.last()));
         let fetching = async {
             let (began, at_once) = (Instant::now(), self.batch_blocks(is_whole) * self.batches_at_once() as u64);
-            let frames = if is_whole { self.blocks(part).await } else { self.headers(part).await };
+            let client = if priority == Priority::Tip { &self.client } else { &self.bulk };
+            let frames = if is_whole { self.blocks(client, part).await } else { headers(client, part).await };
             let for_window = began.elapsed() * CHECKPOINT_INTERVAL.div_ceil(at_once) as u32;
             if frames.is_ok() && for_window.as_secs() >= LONGEST_REPLY_SECONDS.into() {
                 self.crawls.lock().note();
@@ -172,19 +191,14 @@ impl Shared {
         };
         let (frames, checkpoint) = join!(fetching, OptionFuture::from(signing));
         let mut frames = frames?;
-        let has_all = frames.len() as u64 == part.len();
-        frames.extend(checkpoint.filter(|_| has_all).transpose()?.flatten().map(Frame::Checkpoint));
-        Ok((frames, has_all))
+        let rest = Span::new(part.start + frames.len() as u64, part.end);
+        frames.extend(checkpoint.filter(|_| rest.is_empty()).transpose()?.flatten().map(Frame::Checkpoint));
+        Ok((frames, rest))
     }
 
-    async fn headers(&self, part: Span) -> Result<Vec<Frame>, Error> {
-        let headers = self.client.headers(&Vec::from_iter(part.heights())).await?;
-        Ok(headers.into_iter().map(|it| it.map_or_else(Frame::Unreadable, |it| Frame::Header(it.into()))).collect())
-    }
-
-    async fn blocks(&self, part: Span) -> Result<Vec<Frame>, Error> {
+    async fn blocks(&self, client: &Client, part: Span) -> Result<Vec<Frame>, Error> {
         let network = Network::of(self.ledger.view().chain.unwrap_or_default().id);
-        let blocks = self.client.blocks(part, network).await?.into_iter();
+        let blocks = client.blocks(part, network).await?.into_iter();
         Ok(blocks.map(|block| block.map_or_else(Frame::Unreadable, Frame::Block)).collect())
     }
 
@@ -233,6 +247,11 @@ impl Shared {
     }
 }
 
+async fn headers(client: &Client, part: Span) -> Result<Vec<Frame>, Error> {
+    let headers = client.headers(&Vec::from_iter(part.heights())).await?;
+    Ok(headers.into_iter().map(|it| it.map_or_else(Frame::Unreadable, |it| Frame::Header(it.into()))).collect())
+}
+
 impl From<Error> for SourceError {
     fn from(error: Error) -> Self {
         match error {
@@ -244,6 +263,7 @@ impl From<Error> for SourceError {
             Error::Status(status) => Self::Status(status),
             Error::Refused(code) => Self::Refused(code),
             Error::Malformed => Self::Malformed,
+            Error::TooLarge => Self::TooLarge,
         }
     }
 }

@@ -70,6 +70,8 @@ pub enum SourceError {
     Status(u16),
     #[error("sends malformed replies")]
     Malformed,
+    #[error("sends replies that are too large")]
+    TooLarge,
     #[error("serves another chain: its chain ID differs")]
     OtherChain,
     #[error("serves a checkpoint with a bad signature")]

@@ -131,8 +131,10 @@ impl Owner {
         let mut exit = Some(Exit::Other);
         {
             let tracing = join_all(source.endpoints().map(|endpoint| self.trace(endpoint, &branches)));
-            let stores_change = pin!(self.ingest.view_where(|view| view.nodes.can_commit() != self.can_store));
-            match select(select(stores_change, tracing), pin!(self.follow(branches.subscribe()))).await {
+            // One that has lost the tip must not go on fetching, from the same allowance as its successor.
+            let is_lost = |view: &State| view.leases.get(self.grant.lease().epoch).is_none();
+            let ends = pin!(self.ingest.view_where(|view| view.nodes.can_commit() != self.can_store || is_lost(view)));
+            match select(select(ends, tracing), pin!(self.follow(branches.subscribe()))).await {
                 Either::Right((Ok(why), _)) => exit = Some(why),
                 Either::Right((Err(error), _)) => tracing::warn!(%error, "the tip was not committed"),
                 Either::Left((Either::Left(_), _)) => exit = None,
@@ -144,7 +146,7 @@ impl Owner {
         exit.filter(|_| gives_up)
     }
 
-    /// Steps whenever a branch changes, until the lease ends, there is no branch to follow, or it is stuck at a block.
+    /// Steps whenever a branch changes, until there is no branch to follow, or it is stuck at a block.
     async fn follow(&self, mut branches: watch::Receiver<Branches>) -> Result<Exit, Unpublished> {
         let (mut last_followed, mut last_retry, mut has_mended) = (Instant::now(), Instant::now(), true);
         // The lowest block that is wanted, since when, and for how much of that time it has been asked for.
@@ -152,9 +154,6 @@ impl Owner {
         let mut signed: Option<Branch> = None;
         loop {
             let view = self.ingest.ledger.view();
-            if view.leases.get(self.grant.lease().epoch).is_none() {
-                break;
-            }
             let (log, is_alone) = (view.log.clone(), view.workers().all(|it| it == self.ingest.name()));
             drop(view);
             signed.take_if(|signed| signed.span().end <= log.frontier);

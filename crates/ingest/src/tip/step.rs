@@ -14,9 +14,9 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use ledger::{IngestLog, Work};
 use std::time::Duration;
 use store::Priority;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-/// How long blocks that have arrived wait for the next, and the owner for blocks that are not served.
+/// How long a block that has arrived waits for later ones, and the owner for blocks that are not served.
 const LATE: Duration = Duration::from_secs(2);
 
 /// How long a rollback waits to learn where its fork began, which only the list of forks needs.
@@ -98,7 +98,7 @@ impl Owner {
         Ok(!packed.is_empty())
     }
 
-    /// As many blocks as fit in memory. It ends sooner if the next is late, or if many in a row are slow to be refused:
+    /// As many blocks as fit in memory. It ends sooner if the first has waited long enough, or if many in a row are slow to be refused:
     /// the rest may be made up, or this node's endpoints may serve no blocks at all.
     async fn fetch(
         &self,
@@ -106,12 +106,13 @@ impl Owner {
         fork: Option<Height>,
     ) -> Fetched {
         let (mut runs, mut faults, mut bytes) = (Vec::<Run>::new(), Vec::new(), 0);
-        let (mut unserved, mut last_served) = (0, Instant::now());
+        // Blocks that are not stored are lost with the tip, and a slow source makes that likely.
+        let (mut unserved, mut last_served, mut deadline) = (0, Instant::now(), None);
         while bytes < self.ingest.sizes.segment_bytes / 4 && (unserved < BLOCKS_AT_ONCE || last_served.elapsed() < LATE)
         {
-            let next = match runs.is_empty() {
-                true => obtaining.next().await,
-                false => timeout(LATE, obtaining.next()).await.ok().flatten(),
+            let next = match deadline {
+                None => obtaining.next().await,
+                Some(deadline) => timeout_at(deadline, obtaining.next()).await.ok().flatten(),
             };
             let Some(result) = next else { break };
             if result.as_ref().is_err_and(|fault| reports::is_unserved(&fault.gaps)) {
@@ -121,6 +122,7 @@ impl Owner {
             }
             let Ok(block) = result.map_err(|fault| faults.push(fault)) else { continue };
             self.note_progress(block.header.height + 1);
+            deadline.get_or_insert_with(|| Instant::now() + LATE);
             bytes += weight(&block);
             let is_border = ends_on_checkpoint(block.header.height) || fork == Some(block.header.height);
             if is_border || runs.last().is_none_or(|run| !run.is_parent_of(&block)) {

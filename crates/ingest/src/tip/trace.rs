@@ -17,6 +17,10 @@ use tokio::sync::watch;
 /// take 2 MiB. Corvid signs each checkpoint at once, so backfill takes over before it is a stride ahead.
 const REACH: u64 = 1024 * CHECKPOINT_INTERVAL;
 
+/// How far back a branch is read first, if the endpoint lacks its last block or has another. Most forks are shallow, and
+/// a load balancer's nodes are only a few blocks apart.
+const FIRST_DEPTH: u64 = STRIDE / 64;
+
 /// How many of an endpoint's headers fit a branch, from the first on.
 #[derive(PartialEq)]
 enum Fit {
@@ -74,7 +78,9 @@ impl Owner {
             if self.extend(endpoint, known.span().last(), &mut known).await? == Fit::All {
                 return Ok(known);
             }
-            for mut lower in successors(Some(STRIDE), |depth| Some(4 * depth)).map_while(|it| known.without_last(it)) {
+            for mut lower in
+                successors(Some(FIRST_DEPTH), |depth| Some(4 * depth)).map_while(|it| known.without_last(it))
+            {
                 match self.extend(endpoint, lower.wanted(), &mut lower).await? {
                     Fit::All => return Ok(lower),
                     Fit::Some => {

@@ -623,7 +623,7 @@ fn a_restore_with_no_record_does_not_end_while_only_an_outdated_endpoint_answers
 }
 
 #[test]
-fn known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork() {
+fn a_head_that_is_slightly_behind_costs_only_a_few_headers() {
     on_virtual_time(async {
         let (world, starts) = (world(1000), Arc::new(Mutex::new(Vec::new())));
         let noted = starts.clone();
@@ -641,6 +641,6 @@ fn known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork() {
         start(&world, &[proxy]);
         assert!(comes_true(&world, |_| starts.lock().len() > 1).await);
         let starts = starts.lock();
-        assert!(starts[1] + 10 < starts[0], "{starts:?}");
+        assert!(starts[1] + 10 >= starts[0], "{starts:?}");
     });
 }
