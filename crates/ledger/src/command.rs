@@ -263,6 +263,8 @@ pub enum Work {
     Sums(Vec<(FileId, crate::sums::Region)>),
     Emitters(crate::accounts::EmitterTable),
     Workpapers(crate::workpapers::Change),
+    /// Replaces the reports on some blocks of a range, ahead of the commit that accounts for them.
+    Gaps(Vec<Gap>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ impl Work {
             Work::Sums(files) => files.iter().map(|(file, _)| *file).collect(),
             Work::Emitters(table) => table.files.clone(),
             Work::Workpapers(change) => change.files(),
-            Work::Copy { .. } | Work::Upload(_) => Vec::new(),
+            Work::Copy { .. } | Work::Upload(_) | Work::Gaps(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
     }
@@ -44,6 +44,11 @@ impl State {
                 if through < span.end {
                     self.leases.keep(Lease { task: Task::Range(Span::new(through, span.end)), ..lease });
                 }
+                Vec::new()
+            }
+            (Task::Range(span), Work::Gaps(gaps)) => {
+                self.leases.keep(lease);
+                self.log.report_gaps(gaps, span)?;
                 Vec::new()
             }
             (Task::Tip, Work::Tip { rollback_from, segments, gaps }) => {

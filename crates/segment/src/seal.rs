@@ -142,7 +142,12 @@ impl<D: Decode + ?Sized> Sealer<D> {
             return Ok(());
         }
         let page = Page::read(&self.events.file.open_page(), Needs::ALL, self.events.contracts())?;
-        self.read_back.page(&page, &mut self.events.file)
+        let before = self.read_back.audit.measured.len();
+        self.read_back.page(&page, &mut self.events.file)?;
+        // Finishing checks this too, but a false block should be known before the rest has been fetched.
+        let mut blocks = self.records.iter().zip(&self.read_back.audit.measured).skip(before);
+        let false_block = blocks.find(|(record, measured)| **measured != (record.event_count(), record.body_hash));
+        false_block.map_or(Ok(()), |(record, _)| Err(SealError::ReadBack(record.header.height)))
     }
 
     /// Encodes the next block. After an error the sealer is of no further use.

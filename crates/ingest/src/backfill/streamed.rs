@@ -16,9 +16,13 @@ use ledger::Epoch;
 use segment::{Buffers, Decode, Sealer};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// The first blocks, from which the size of the segment is guessed.
 const SAMPLE_BYTES: usize = 1 << 20;
+/// How long they are waited for at most, since no fault shows until they are encoded.
+const SAMPLE_TIME: Duration = Duration::from_secs(1);
 
 /// How far a batch had got when it met a fault.
 pub(super) struct Interrupted {
@@ -39,6 +43,7 @@ pub(super) async fn fetch_and_seal(
         buffers: buffers.clone(),
         lease,
         span,
+        began: Instant::now(),
         next: span.start,
         held: Vec::new(),
         served: VecDeque::new(),
@@ -68,6 +73,7 @@ struct Intake {
     buffers: Arc<Buffers>,
     lease: Epoch,
     span: Span,
+    began: Instant,
     /// The block that must come next.
     next: Height,
     /// Blocks that the sealer has not had: the sample, or one that waits for its checkpoint.
@@ -91,7 +97,7 @@ impl Intake {
         loop {
             let endpoint = round.next().await?;
             let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
-            let (asked, bytes_before) = (tokio::time::Instant::now(), self.bytes);
+            let (asked, bytes_before) = (Instant::now(), self.bytes);
             let mut reply = source.blocks(endpoint, span, Compression::Packed);
             let mut window = Some(Served::by(endpoint));
             loop {
@@ -158,7 +164,8 @@ impl Intake {
         self.next += 1;
         self.ingest.ledger.vitals().note_progress(self.lease, self.next);
         self.held.push(block);
-        if self.awaits_checkpoint() || (self.sealer.is_none() && self.bytes < SAMPLE_BYTES) {
+        let is_sampling = self.sealer.is_none() && self.bytes < SAMPLE_BYTES && self.began.elapsed() < SAMPLE_TIME;
+        if self.awaits_checkpoint() || is_sampling {
             return Some(());
         }
         self.encode()

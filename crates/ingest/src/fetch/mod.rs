@@ -19,7 +19,7 @@ use chain::{Frame, VerifiedBlock};
 use corvid::wire::{Compression, Request};
 use corvid::{Checkpoint, Height, Span};
 use futures::{FutureExt, StreamExt, stream};
-use ledger::{Command, Epoch, Gap, GapReason};
+use ledger::{Command, Epoch, Gap, GapReason, Work};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,9 @@ use tokio::time::Instant;
 
 /// How long one batch looks for the end of the blocks whose headers every endpoint refuses.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
+
+/// The least time between two entries in which one batch lists its gaps ahead of its commit.
+const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What became of the first part of a span.
 #[derive(Default)]
@@ -82,7 +85,7 @@ impl Ingest {
         served: VecDeque<Served>,
     ) -> Batch {
         let ingest = self.clone();
-        let job = async move { Fetch { ingest: &ingest, lease, span, served, reply: None }.run().await };
+        let job = async move { Fetch { ingest: &ingest, lease, span, served, reply: None, listed: None }.run().await };
         let mut batch = self.cpu.driven(Class::Backfill, job).await;
         if !batch.conflict.is_empty() {
             let checkpoints = std::mem::take(&mut batch.conflict);
@@ -106,6 +109,8 @@ struct Fetch<'a> {
     served: VecDeque<Served>,
     /// A reply that has been read exactly to the end of the last window, and its endpoint.
     reply: Option<(usize, Reply<'a>)>,
+    /// When it last listed gaps.
+    listed: Option<Instant>,
 }
 
 /// Why the reading of a window from a stream stopped.
@@ -127,7 +132,12 @@ impl Fetch<'_> {
             }
             self.complete(window, &mut batch).await;
             let is_unanswered = batch.gaps.last().is_some_and(|gap| gap.reason == Some(GapReason::NoAnswer));
-            if !is_whole || is_unanswered || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT {
+            let ends = !is_whole || is_unanswered || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT;
+            let is_committed_next = batch.runs.is_empty() && (ends || batch.through >= self.span.end);
+            if !is_committed_next && batch.conflict.is_empty() {
+                self.list(&batch.gaps).await;
+            }
+            if ends {
                 break;
             }
             if self.lease.is_some_and(|lease| self.ingest.has_lost(lease)) {
@@ -139,6 +149,17 @@ impl Fetch<'_> {
             reply.next().await;
         }
         batch
+    }
+
+    /// Lists gaps now, since fetching, sealing and storing the rest of the batch can take many seconds.
+    async fn list(&mut self, gaps: &[Gap]) {
+        let (Some(epoch), ledger) = (self.lease, &self.ingest.ledger) else { return };
+        let is_listed = |gap: &Gap| ledger.view().log.gaps.get(&gap.blocks.start).is_some_and(|all| all.contains(gap));
+        if self.listed.is_none_or(|at| at.elapsed() >= LISTING_INTERVAL) && !gaps.iter().all(is_listed) {
+            // If this is lost, the batch's commit has them too.
+            ledger.submit(Command::Commit { epoch, files: Vec::new(), work: Work::Gaps(gaps.to_vec()) }).await.ok();
+            self.listed = Some(Instant::now());
+        }
     }
 
     fn note_progress(ingest: &Ingest, lease: Option<Epoch>, block: Height) {

@@ -271,7 +271,7 @@ impl Cpu for Node {
     }
 
     fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        let longest = if class == Class::Backfill { 3000 } else { 10 };
-        sleep(self.world.dice.millis(0..longest)).map(|()| job()).boxed()
+        let millis = if class == Class::Backfill { self.world.sealing.lock().clone() } else { 0..10 };
+        sleep(self.world.dice.millis(millis)).map(|()| job()).boxed()
     }
 }

@@ -1,5 +1,6 @@
 //! A source that is slow for every worker costs no work, and a worker that alone is slow holds nothing up.
 
+use crate::chain::Lie;
 use crate::node::Node;
 use crate::on_virtual_time;
 use crate::standstills::{HISTORY, NODES, PATIENCE, Proxy, Reply, honest, start, world};
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// An endpoint that serves one block of history in each `interval`, to all its clients together, and counts them.
 fn rationed(world: &World, interval: Duration) -> (Proxy, Arc<tokio::sync::Mutex<u64>>) {
@@ -87,6 +88,37 @@ fn a_range_leaves_a_worker_that_crawls_through_it_while_others_are_quick() {
         world.until("leased a range", PATIENCE, |state| state.leases.iter().any(|it| is_range(&it.task))).await;
         start(&world, &[honest(&world)]);
         world.until("certified", PATIENCE / 2, |state| state.log.watermark_end() == HISTORY).await;
+    });
+}
+
+#[test]
+fn a_withheld_event_is_listed_before_the_rest_of_its_range_is_fetched_sealed_or_stored() {
+    on_virtual_time(async {
+        let (world, served) = (world(0), Arc::new(Mutex::new(BTreeMap::new())));
+        let (replica, noted) = (honest(&world), served.clone());
+        let has_events = |block: &u64| world.canon.blocks[*block as usize].header.event_count > 0;
+        // The first is met by a streamed batch. The node then checks each block as it comes, and so meets the second.
+        let withheld = [70, 200].map(|from| (from..).find(has_events).unwrap());
+        replica.mood.lock().lies.extend(withheld.map(|block| (block, Lie::WithholdFirst)));
+        replica.mood.lock().drip = Duration::from_millis(30);
+        let note = move |frame: &Result<Frame, _>| {
+            if let Ok(Frame::Block(block)) = frame {
+                noted.lock().entry(block.header.height).or_insert_with(Instant::now);
+            }
+        };
+        Node::start(
+            &world,
+            "worker",
+            &[Proxy::new(replica, move |_, reply| reply.inspect(note.clone()).boxed())],
+            true,
+        );
+        Node::start(&world, "store", &[] as &[Proxy], false);
+        for block in withheld {
+            world.until("listed", PATIENCE, |state| state.log.gaps.contains_key(&block)).await;
+            let took = served.lock()[&block].elapsed();
+            // Its window takes 2 s to come, and is needed to show that the block is signed.
+            assert!(took < Duration::from_secs(4), "{block}: {took:?}");
+        }
     });
 }
 

@@ -111,6 +111,8 @@ async fn recovers_from_loss(world: &World, span: Span) -> bool {
 fn after_backfill(refuses: fn(Span) -> Option<u16>, skipped: Option<Height>) -> View {
     on_virtual_time(async {
         let world = world(0);
+        // The usual mean. A range takes about nine batches in a row, so their luck alone could use up the time.
+        *world.sealing.lock() = 1500..1501;
         let proxy = Proxy::new(honest(&world), move |request, reply| match request {
             Request::Blocks { span, .. } => match refuses(span) {
                 Some(status) => failure(SourceError::Status(status), Duration::from_millis(9)),

@@ -23,6 +23,8 @@ pub struct World {
     pub files: Mutex<BTreeMap<FileId, Bytes>>,
     /// Of a hundred messages, how many are lost.
     pub loss: AtomicU64,
+    /// The milliseconds that a batch of backfill takes to seal.
+    pub sealing: Mutex<std::ops::Range<u64>>,
     pub changed: Notify,
     state: Mutex<View>,
     /// No other world in this process has the same.
@@ -43,6 +45,7 @@ impl World {
             detector: Mutex::new(FailureDetector::new(Default::default())),
             files: Mutex::default(),
             loss: AtomicU64::new(0),
+            sealing: Mutex::new(0..3000),
             changed: Notify::new(),
             state: Mutex::default(),
             number: WORLDS.fetch_add(1, Ordering::Relaxed),

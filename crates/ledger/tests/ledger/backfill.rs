@@ -124,6 +124,17 @@ fn a_gap_stops_w_hides_no_other_and_clears_when_its_blocks_are_stored() {
 }
 
 #[test]
+fn a_holder_lists_gaps_in_its_own_range_ahead_of_the_commit_that_replaces_them() {
+    let mut ledger = Fixture::with_ranges(&[128, 256]);
+    let holder = ledger.next_range();
+    assert_invalid(ledger.commit(&holder, Work::Gaps(vec![gap(span(130, 131))])), "no gap");
+    ledger.commit(&holder, Work::Gaps(vec![gap(span(70, 71))])).unwrap();
+    assert_eq!((ledger.watermark_end(), ledger.gaps()), (0, vec![span(70, 71)]));
+    ledger.commit(&holder, holder.range(&ledger.branch, &[span(0, 128)], 128)).unwrap();
+    assert_eq!((ledger.watermark_end(), ledger.gaps()), (128, Vec::new()));
+}
+
+#[test]
 fn no_gap_can_be_reported_in_stored_or_unleased_blocks() {
     let mut ledger = Fixture::with_ranges(&[128, 256]);
     let holder = ledger.next_range();

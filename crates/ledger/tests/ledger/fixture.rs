@@ -223,7 +223,7 @@ impl Fixture {
             Work::Workpapers(append) => append.files(),
             Work::Accounts(work) => work.runs.files(),
             Work::Emitters(table) => table.files.clone(),
-            Work::Copy { .. } | Work::Upload(_) => Vec::new(),
+            Work::Copy { .. } | Work::Upload(_) | Work::Gaps(_) => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };
         let is_recorded = self.state.record.has_begun();

@@ -290,3 +290,12 @@ fn stored_events_are_hashed_not_trusted() {
     blocks[2].body = small(6)[2].body.clone();
     assert_eq!(seal(&blocks, &[], &[decoder(&[]).unwrap()]).unwrap_err(), SealError::ReadBack(blocks[2].header.height));
 }
+
+#[test]
+fn a_false_block_is_refused_as_soon_as_its_page_is_full() {
+    let mut block = (*blocks(&[vec![vec![Log::default(); 50]; 100]])[0]).clone();
+    let push = |block: &corvid::Block| segment::Sealer::<Decoder>::new(&[], 0).push(block.clone());
+    assert_eq!(push(&block), Ok(()));
+    block.header.content_hash = word(1).into();
+    assert_eq!(push(&block), Err(SealError::ReadBack(crate::chain::FIRST_BLOCK)));
+}
