@@ -13,6 +13,7 @@ found it, its cause, the fix and the wrong guesses.
 - [fuzzing-chain-and-certificates](fuzzing-chain-and-certificates.md): what fuzzing the wire form and certificates found
 - [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
 - [ethereum](ethereum.md): one seam for two chains, what vouches for each stored value, and the finality signer
+- [pacing-an-endpoint](pacing-an-endpoint.md): using an allowance that nobody announces, over 288 kinds of limit
 - [known-chains](known-chains.md): which chains are taken, and why the warning is derived from the chain's ID
 - [base-and-bnb](base-and-bnb.md): deposits in three forms, and a tip that is thousands of blocks above finality
 - [minted-items](minted-items.md): flows of items, and keeping the chains of earlier profiles

@@ -31,6 +31,13 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Transactions that name wallets hid one that left below zero](bugs/wallet-column-hides-a-wallet-that-leaves-below-zero.md) | Fixed | | `a_wallet_that_leaves_below_zero_is_warned_of_and_replayed` |
 | [Idle PostgreSQL connections ended a node](bugs/idle-postgres-connections-end-a-node.md) | Fixed | | `a_long_message_is_charged_from_its_first_bytes_and_leaves_nothing_behind` |
 | [One analyst's uploads shut others' files out](bugs/one-users-uploads-shut-others-files-out.md) | Fixed | | `one_users_files_leave_room_for_anothers` |
+| [A limit on the rate left most of it unused](bugs/refusals-waste-most-of-the-rate.md), and K254 | Fixed for 261 of 288 kinds of limit. The rest count by the second, and get 26 to 79% | [pacing-an-endpoint](pacing-an-endpoint.md) | `most_of_a_quota_for_each_second_or_minute_becomes_useful_calls`, `known_issue_a_seconds_quota_that_refuses_whole_batches_is_used_in_part` |
+| [A long quota had a large block begun again and again](bugs/long-quota-window-starves-w.md) | Fixed | | `a_quota_that_outlasts_the_patience_costs_nothing_that_was_fetched` |
+| [A head that was slightly behind was taken for a fork](bugs/balanced-endpoint-starves-the-tip.md) | Fixed | | `a_head_that_is_slightly_behind_costs_only_a_few_headers` |
+| [One block with slow receipts stopped W](bugs/slow-receipts-stop-w.md) | Fixed | | `prompt_replies_do_not_take_back_the_time_that_slow_receipts_need` |
+| [A block with over 256 MiB of receipts stopped W](bugs/large-receipts-stop-w.md) | Fixed | | `a_block_with_over_256_mib_of_receipts_is_fetched_in_parts` |
+| [Large blocks after quiet ones ended a replay](bugs/sudden-large-blocks-end-a-replay.md) | Fixed | | `a_batch_that_large_blocks_overfill_gives_its_first_blocks` |
+| [A withheld event was listed only when its range was stored](bugs/gap-waits-for-its-range.md) | Fixed. It still waits for the blocks before it to be fetched | | `a_withheld_event_is_listed_before_the_rest_of_its_range_is_fetched_sealed_or_stored` |
 
 ### Backfill, large clusters, and the third test of backups
 
@@ -228,12 +235,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
-| [One block with slow receipts stops W](bugs/slow-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_prompt_polls_take_back_the_time_that_slow_receipts_need` |
-| [A block with over 256 MiB of receipts stops W](bugs/large-receipts-stop-w.md) | Open. No fix has been tried | | `known_issue_a_block_with_over_256_mib_of_receipts_is_called_malformed` |
-| [Large blocks after quiet ones end a replay](bugs/sudden-large-blocks-end-a-replay.md) | Open. No fix has been tried | | `known_issue_quiet_blocks_grow_a_batch_that_large_ones_overfill` |
-| A limit on the rate leaves most of it unused | Open | | `known_issue_calls_that_were_booked_while_refused_hold_up_all_later_ones` |
-| A long quota has a large block begun again and again | Open | | `known_issue_a_quota_that_outlasts_the_patience_costs_what_was_fetched` |
-| A head that is slightly behind is taken for a fork | Open | | `known_issue_a_head_that_is_slightly_behind_is_taken_for_a_fork` |
 | A node that is cut from the bucket holds up all sign-offs | Open | | None |
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
@@ -282,7 +283,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | `slow-stores-are-asked-for-whole-pages`, again | Fixed: too many background scans computed at once. One question in about 300 still times out | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `all_scans_may_wait_at_once_but_only_one_for_each_core_computes` |
 | slow-syncs-everywhere-stop-reads | Fixed for syncs of 2 s, where 1 question of 901 still failed. Longer ones are open | [slow-syncs-everywhere-stop-reads](bugs/slow-syncs-everywhere-stop-reads.md) | None in CI |
 | A third of the workers stood still at 11B events | Fixed | [one-slow-server-sets-the-buckets-pace](bugs/one-slow-server-sets-the-buckets-pace.md) | `only_an_upload_that_is_far_slower_than_its_like_is_sent_again` |
-| unknown-rate-limit-starves-w | Fixed. Under a limit for each whole second, the cluster still uses only about half of the allowance | [unknown-rate-limit-starves-w](bugs/unknown-rate-limit-starves-w.md) | `a_limit_in_any_words_slows_the_calls_and_is_waited_out`, `calls_stay_slow_while_they_are_refused_and_are_fast_again_soon_after` |
+| unknown-rate-limit-starves-w | Fixed, and [paced anew](pacing-an-endpoint.md) since | [unknown-rate-limit-starves-w](bugs/unknown-rate-limit-starves-w.md) | `a_limit_in_any_words_slows_the_calls_and_is_waited_out` |
 | short-list-of-receipts-stops-w | Fixed | [short-list-of-receipts-stops-w](bugs/short-list-of-receipts-stops-w.md) | `single_receipts_are_asked_for_if_a_blocks_list_is_short` |
 
 ### Admins' changes and sign-in
