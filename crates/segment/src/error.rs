@@ -9,6 +9,23 @@ use ledger::DecoderVersion;
 pub struct AbiError {
     pub abi: String,
     pub cause: String,
+    /// Whether it is sound, and only past a limit.
+    pub is_too_large: bool,
+}
+
+impl AbiError {
+    pub(crate) fn invalid(abi: impl Into<String>, cause: impl Into<String>) -> Self {
+        Self { abi: abi.into(), cause: cause.into(), is_too_large: false }
+    }
+
+    pub(crate) fn too_large(abi: &str, most_bytes: usize) -> Self {
+        let cause = format!(
+            "all ABIs' tables and bindings may take {} MiB of each node's memory: add only the events that you need, or \
+             bind it to fewer contracts",
+            most_bytes >> 20
+        );
+        Self { is_too_large: true, ..Self::invalid(abi, cause) }
+    }
 }
 
 /// A file's bytes are not what the format and the ledger's summary promise.

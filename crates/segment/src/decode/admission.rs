@@ -1,6 +1,6 @@
 //! Whether a file may become the next decoder version.
 
-use super::{Contest, Decoder, OtherTable, file};
+use super::{Contest, Decoder, MOST_DECODER_BYTES, OtherTable, file};
 use crate::AbiError;
 use corvid::Address;
 use ledger::{Abi, Decoders};
@@ -15,11 +15,15 @@ impl Decoder {
         file: &str,
         contracts: &BTreeSet<Address>,
     ) -> Result<Option<(Abi, Vec<String>)>, AbiError> {
-        let refuse = |cause| AbiError { abi: name.into(), cause };
+        let refuse = |cause: String| AbiError::invalid(name, cause);
         let json = file::registered_form(file, contracts).map_err(refuse)?;
         let mut abi = Abi { name: name.into(), json: json.into() };
         let before = Self::of(decoders, decoders.newest())?;
-        let with = |abi: &Abi| Self::new(before.version.next(), decoders.abis(before.version).chain([abi]));
+        // One that is there already is no error, though it would be weighed twice.
+        let is_known = decoders.history().any(|(_, known)| known.json == abi.json);
+        let most_bytes = if is_known { usize::MAX } else { MOST_DECODER_BYTES };
+        let with =
+            |abi: &Abi| Self::within(most_bytes, before.version.next(), decoders.abis(before.version).chain([abi]));
         let mut after = with(&abi)?;
         // Any other ABI keeps the digest that it has in earlier clusters.
         if after.tables[before.tables.len()..].iter().any(|table| OtherTable::named(&table.name).is_some()) {
@@ -66,8 +70,7 @@ impl Decoder {
         }
         let Some(clash) = newest.clashes.first().filter(|_| !newest.has_scopes) else { return Ok(None) };
         let Abi { name, json } = nth(clash.abi);
-        let json =
-            file::registered_form(json, &BTreeSet::new()).map_err(|cause| AbiError { abi: name.clone(), cause })?;
+        let json = file::registered_form(json, &BTreeSet::new()).map_err(|cause| AbiError::invalid(name, cause))?;
         Ok(Some(Abi { name: name.clone(), json: json.into() }))
     }
 }

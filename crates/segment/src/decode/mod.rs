@@ -1,6 +1,7 @@
 //! Decoder versions: from ABIs to tables, and from raw events to outcomes.
 
 mod admission;
+mod cache;
 mod file;
 mod names;
 mod outcome;
@@ -19,9 +20,8 @@ use crate::table::Rows;
 use crate::{AbiError, Shape, Table};
 use corvid::{Address, Height, Position, body::Event};
 use foldhash::HashMap;
-use ledger::{Abi, DecoderVersion, Decoders};
+use ledger::{Abi, DecoderVersion};
 use names::Names;
-use parking_lot::Mutex;
 use scope::{Claims, Scope};
 use std::{collections::BTreeSet, sync::Arc, sync::LazyLock};
 use types::{Padding, Word};
@@ -46,8 +46,13 @@ const RESERVED: [&str; 6] = ["books", "funds", "gaps", "query_log", "tokens", "u
 /// The column that SQL adds to every table of events. No field may take its name.
 const RESERVED_COLUMN: &str = "block_time";
 
-/// Decoders kept ready: the active one, the newest, and a few older ones that queries name.
-const CACHED_DECODERS: usize = 16;
+/// The most memory that a new version's decoder may take. The text of its ABIs says little about that.
+const MOST_DECODER_BYTES: usize = 128 << 20;
+
+/// What a decoder takes for each table, for each of its columns, and for each contract that a rule has an exception for.
+const TABLE_BYTES: usize = 1024;
+const COLUMN_BYTES: usize = 320;
+const BINDING_BYTES: usize = 96;
 
 /// Whatever produces rows. The anti-join does not trust it.
 pub trait Decode: Send + Sync {
@@ -85,6 +90,8 @@ pub struct Decoder {
     affirmed: [BTreeSet<Address>; BUILT_IN.len()],
     /// False if every ABI that has one was stored by 0.3.0, where the built-in rule takes the event all the same.
     heeds_contests: bool,
+    /// An estimate of its memory.
+    bytes: usize,
 }
 
 /// The nth ABI says that its contracts index other fields of a built-in rule's event, in as many topics.
@@ -106,22 +113,47 @@ struct Clash {
 impl Decoder {
     /// Validates `abis`, which come after the built-in ERC-20 and ERC-721 events.
     pub fn new<'a>(version: DecoderVersion, abis: impl IntoIterator<Item = &'a Abi>) -> Result<Self, AbiError> {
+        Self::within(usize::MAX, version, abis)
+    }
+
+    /// It fails before it takes much more than `most_bytes`.
+    fn within<'a>(
+        most_bytes: usize,
+        version: DecoderVersion,
+        abis: impl IntoIterator<Item = &'a Abi>,
+    ) -> Result<Self, AbiError> {
         let tables: Vec<_> = Table::raw().into_iter().map(Arc::new).collect();
         let mut names = Names::default();
         for name in tables.iter().map(|table| table.name.as_str()).chain(RESERVED) {
             names.take(&[name]);
         }
         let (rules, by_prefix, claims, clashes, has_scopes, contests, affirmed, heeds_contests) = Default::default();
-        let mut decoder =
-            Self { version, rules, by_prefix, tables, claims, clashes, has_scopes, contests, affirmed, heeds_contests };
+        let mut decoder = Self {
+            version,
+            rules,
+            by_prefix,
+            tables,
+            claims,
+            clashes,
+            has_scopes,
+            contests,
+            affirmed,
+            heeds_contests,
+            bytes: 0,
+        };
         for (name, declaration) in BUILT_IN {
             decoder.add(built_in(declaration), names.take(&[name]), "token");
         }
+        let mut last = "";
         for (nth, abi) in abis.into_iter().enumerate() {
-            decoder.add_abi(nth, abi, &mut names).map_err(|cause| AbiError { abi: abi.name.clone(), cause })?;
+            decoder.add_abi(nth, abi, &mut names, most_bytes).map_err(|cause| AbiError::invalid(&abi.name, cause))?;
+            last = &abi.name;
         }
         if decoder.has_scopes {
-            decoder.draw_scopes();
+            decoder.draw_scopes(most_bytes);
+        }
+        if decoder.bytes > most_bytes {
+            return Err(AbiError::too_large(last, most_bytes));
         }
         if decoder.heeds_contests {
             decoder.contests.iter().for_each(|it| decoder.rules[it.rule].scope.contest(&it.contracts));
@@ -129,13 +161,18 @@ impl Decoder {
         Ok(decoder)
     }
 
-    fn add_abi(&mut self, nth: usize, abi: &Abi, names: &mut Names) -> Result<(), String> {
+    /// It stops short once it has over `most_bytes`.
+    fn add_abi(&mut self, nth: usize, abi: &Abi, names: &mut Names, most_bytes: usize) -> Result<(), String> {
         let file::Registered { events, contracts, contests, reserved } = file::Registered::parse(&abi.json)?;
         names.reserve(reserved);
         let (has_scope, claims) = (contracts.is_some(), Claims::of(contracts.unwrap_or_default()));
         self.has_scopes |= has_scope;
         self.heeds_contests |= contests;
         for event in events {
+            self.bytes += claims.bound.len() * BINDING_BYTES;
+            if self.bytes > most_bytes {
+                break;
+            }
             let rule = Rule::new(&event).map_err(|cause| format!("event {}: {cause}", event.name))?;
             let clash = |table: &str| Clash { abi: nth, event: event.name.clone(), table: table.into() };
             if let Some(same) = self.rules[..BUILT_IN.len()].iter().position(|known| known.is_same_as(&rule)) {
@@ -170,25 +207,6 @@ impl Decoder {
         Ok(())
     }
 
-    /// A registered version, from a cache.
-    pub fn of(decoders: &Decoders, version: DecoderVersion) -> Result<Arc<Self>, AbiError> {
-        static CACHE: Mutex<Vec<(Vec<Abi>, Arc<Decoder>)>> = Mutex::new(Vec::new());
-        if !decoders.has(version) {
-            return Err(AbiError { abi: format!("version {version}"), cause: "it is not registered".into() });
-        }
-        let is_it = |(abis, decoder): &&(Vec<Abi>, Arc<Decoder>)| {
-            decoder.version == version && abis.iter().eq(decoders.abis(version))
-        };
-        if let Some((_, decoder)) = CACHE.lock().iter().find(is_it) {
-            return Ok(decoder.clone());
-        }
-        let decoder = Arc::new(Self::new(version, decoders.abis(version))?);
-        let mut cache = CACHE.lock();
-        cache.truncate(CACHED_DECODERS - 1);
-        cache.insert(0, (decoders.abis(version).cloned().collect(), decoder.clone()));
-        Ok(decoder)
-    }
-
     fn add(&mut self, mut rule: Rule, name: String, emitter: &str) -> usize {
         rule.is_shadowed = self.candidates(&rule.topic0).any(|(_, known)| known.topic_count() == rule.topic_count());
         let number = self.rules.len() as u32;
@@ -197,6 +215,7 @@ impl Decoder {
         let mut fields = Table::provenance(emitter);
         fields.extend(rule.fields.iter().cloned());
         fields.iter_mut().for_each(|field| field.name = names.take(&[&field.name]));
+        self.bytes += TABLE_BYTES + fields.len() * COLUMN_BYTES;
         self.tables.push(Arc::new(Table::new(name, Rows::Decoded(number), fields)));
         self.by_prefix.entry(prefix(&rule.topic0)).or_default().push(number);
         self.rules.push(rule);
@@ -215,11 +234,17 @@ impl Decoder {
         &self.tables[self.tables.len() - self.rules.len() + rule]
     }
 
-    fn draw_scopes(&mut self) {
+    /// It stops short once it has over `most_bytes`.
+    fn draw_scopes(&mut self, most_bytes: usize) {
         for own in BUILT_IN.len()..self.rules.len() {
+            if self.bytes > most_bytes {
+                break;
+            }
             let rivals = self.lookalikes(&self.rules[own]).filter(|(number, _)| *number != own);
             let rivals: Vec<&Claims> = rivals.map(|(number, _)| &self.claims[number]).collect();
+            let ceded: usize = rivals.iter().map(|rival| rival.bound.len()).sum();
             self.rules[own].scope = Scope::new(&self.claims[own], &rivals);
+            self.bytes += ceded * BINDING_BYTES / 2;
         }
     }
 

@@ -234,3 +234,27 @@ fn a_new_event_takes_the_name_of_no_built_in_table_and_a_stored_one_keeps_its_ow
     assert_eq!(add(&mut decoders, "new", "Breaks(bool b)", &[]), Ok(Some(vec!["new_breaks".into()])));
     assert_eq!(newest(&decoders).table("breaks").unwrap().column("n"), Some(5));
 }
+
+#[test]
+fn an_abi_is_refused_if_all_tables_or_bindings_would_take_too_much_memory() {
+    let events = |name: &str, count: usize| {
+        let inputs =
+            Vec::from_iter((0..4).map(|nth| json!({"name": format!("a{nth}"), "type": "uint256", "indexed": false})));
+        let event =
+            |nth| json!({"type": "event", "name": format!("{name}{nth}"), "inputs": inputs, "anonymous": false});
+        Value::from_iter((0..count).map(event)).to_string()
+    };
+    let many = (0..10_000_u32).map(|nth| Address::left_padding_from(&nth.to_be_bytes())).collect();
+    let (mut decoders, none) = (Decoders::default(), Default::default());
+    assert!(Decoder::admit(&decoders, "pools", &events("Pool", 20), &many).is_ok());
+    assert!(Decoder::admit(&decoders, "pools", &events("Pool", 1500), &many).unwrap_err().is_too_large);
+
+    let file = |nth| events(&format!("E{nth}x"), 3500);
+    // Only the last needs to be admitted, since each admission reads them all.
+    for nth in 0..8 {
+        decoders.add(Abi { name: format!("a{nth}"), json: file(nth).into() });
+    }
+    assert_eq!(add_file(&mut decoders, "a8", &file(8), &[]).unwrap().unwrap().len(), 3500);
+    assert!(Decoder::admit(&decoders, "a9", &file(9), &none).unwrap_err().is_too_large);
+    assert_eq!(add_file(&mut decoders, "a8", &file(8), &[]), Ok(None));
+}

@@ -265,7 +265,8 @@ async fn add_abi(
     let admit = async |decoders: ledger::Decoders| {
         let parse = |file: &[u8]| {
             let text = std::str::from_utf8(file).map_err(ApiError::invalid)?;
-            Decoder::admit(&decoders, &abi.name, text, &contracts).map_err(ApiError::invalid)
+            let admitted = Decoder::admit(&decoders, &abi.name, text, &contracts);
+            admitted.map_err(|it| if it.is_too_large { ApiError::limit(it) } else { ApiError::invalid(it) })
         };
         file.read_estimated(bytes_as_values, parse).await
     };
