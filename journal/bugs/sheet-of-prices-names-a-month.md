@@ -11,3 +11,10 @@
 **Cost.** A sheet named `Prices 2` needs `--ignore-text`. Months are known only in English.
 
 **Test.** `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` and `a_note_beside_another_table_of_prices_must_be_named`
+
+## A second find
+
+A later independent test, run by a model, got last year's prices through on sheets named `YE24`, `Dez24` and `Qtr2`. Any word before one or two digits passed for a count of sheets, unless it was among four that name a period.
+
+The list is now the other way round: it has what spreadsheets call a new sheet, and any other word before a number is doubted. A gap in it costs a refusal, and no wrong answer.
+The tests' own sheets were called `S1`, which is a half-year in French, so they are now `Sheet1`.

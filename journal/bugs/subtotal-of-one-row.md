@@ -12,3 +12,9 @@ We first took such a word anywhere in the label. An existing test showed that th
 **Cost.** A table with subtotals is scanned twice. If every group has one row and the labels have no listed word, the subtotals are still summed.
 
 **Test.** `the_subtotal_of_a_group_of_one_row_is_found`
+
+## A second find
+
+A later independent test, run by a model, had such a row summed under `Asia Subtotals`, and under `Total Asia` in a table whose other subtotals had exact labels. The second scan ran only after an unlabelled subtotal had been found.
+
+Any word that contains `total` now speaks of one. In a table that has a labelled total, such a word counts anywhere in the label. A fund called `Total Return` with the figure of the row above is then refused, unless the labelled total shows that it is a term.

@@ -111,7 +111,7 @@ pub fn find(columns: &[Written], labelled: &[bool]) -> Vec<(usize, String)> {
 
 /// A row that `may_repeat` counts if it has the figures of its section's only row.
 fn scan<'a>(columns: &[Written], numbers: &[Numbers<'a>], labelled: &[bool], may_repeat: &[bool]) -> Vec<Subtotal<'a>> {
-    let are_serial = numbers.iter().all(Numbers::is_serial);
+    let (are_serial, has_labels) = (numbers.iter().all(Numbers::is_serial), labelled.contains(&true));
     let has_figure = |row: &usize| numbers.iter().any(|it| it.values[*row] != 0.0);
     let ends = (0..labelled.len()).find(has_figure).zip((0..labelled.len()).rfind(has_figure));
     let Some((first, last)) = ends else { return Vec::new() };
@@ -147,7 +147,8 @@ fn scan<'a>(columns: &[Written], numbers: &[Numbers<'a>], labelled: &[bool], may
             let looks_like_one = sum.terms > 1 && (lacks_text || is_called_total || fits_in_all);
             // `Total Return` may well have the figure of the row above it.
             let ends_in_total = texts().any(|(above, own)| own != above && speaks_of_a_total(last_word(own)));
-            let repeats_one = sum.terms == 1 && fits_in_all && (ends_in_total || (is_whole && may_repeat[row]));
+            let is_named = ends_in_total || (is_called_total && has_labels);
+            let repeats_one = sum.terms == 1 && fits_in_all && (is_named || (is_whole && may_repeat[row]));
             (names_group || repeats_one || is_beyond_chance || (is_likely && looks_like_one)).then_some(subtotal)
         };
         let is_left_to_ends = |start: usize| row == last && start <= first;

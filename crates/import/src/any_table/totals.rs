@@ -16,7 +16,7 @@ use admission::Metered;
 const LABELS: [&str; 6] = ["total", "totals", "subtotal", "grand total", "total result", "gesamtergebnis"];
 
 /// Beside a group's name, these mark its total too.
-const WORDS: &str = "sum result ergebnis summe gesamt totale totaal somme 合計 集計 汇总 итог";
+const WORDS: &str = "sum result ergebnis summe gesamt totaal somme 合計 集計 汇总 итог";
 
 /// How many more lines a refusal names.
 const NAMED_LINES: usize = 10;
@@ -41,7 +41,9 @@ pub fn is_label(text: &str) -> bool {
 
 /// Whether a word of `text` is one for a total, as in `Europe Total`.
 pub fn speaks_of_a_total(text: &str) -> bool {
-    let is_for_a_total = |word: &str| is_label(word) || WORDS.split(' ').any(|it| same_words(it, word));
+    let is_for_a_total = |word: &str| {
+        is_label(word) || word.to_lowercase().contains("total") || WORDS.split(' ').any(|it| same_words(it, word))
+    };
     text.split(|c: char| !c.is_alphanumeric()).any(is_for_a_total)
 }
 

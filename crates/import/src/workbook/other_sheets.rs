@@ -15,8 +15,9 @@ use std::collections::BTreeSet;
 /// So many rows of each other sheet are looked at. A later note speaks of that sheet's own rows.
 const COVER_ROWS: usize = 200;
 
-/// Before a number, these name a period.
-const PERIODS: [&str; 4] = ["q", "h", "fy", "cy"];
+/// What spreadsheets call a new sheet, before its number. Any other word before a number may name a period.
+const NEW_SHEETS: &str =
+    "sheet tabelle feuil feuille hoja foglio planilha folha blad ark arkusz munka taul sayfa лист 工作表 シート";
 
 impl Workbook<'_> {
     /// What states a scale in the name of the sheet that is `read`, or on another sheet.
@@ -85,10 +86,7 @@ impl Workbook<'_> {
 /// Whether a sheet's `name` has a month, or any number but one that counts sheets, as in `Sheet12`.
 fn may_have_date(name: &str) -> bool {
     let stem = name.trim_end_matches(char::is_numeric);
-    let is_count = name.len() - stem.len() <= 2
-        && !stem.is_empty()
-        && stem.chars().all(char::is_alphabetic)
-        && !PERIODS.iter().any(|it| same_words(it, stem));
+    let is_count = name.len() - stem.len() <= 2 && NEW_SHEETS.split(' ').any(|it| same_words(it, stem));
     let has_month = name.split(|it: char| !it.is_alphabetic()).any(|word| month_named(word).is_some());
     has_month || (name.contains(char::is_numeric) && !is_count)
 }

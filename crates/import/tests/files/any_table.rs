@@ -366,6 +366,11 @@ fn the_subtotal_of_a_group_of_one_row_is_found() {
             assert_eq!(totals(&format!("{file}\nTotal,50.77")).len(), 3, "{file}");
         }
     }
+    assert_eq!(totals("fund,value\nYew,410.10\nAsia Subtotals,410.10\nOak,100.25"), [3]);
+    let mixed = "fund,value\nYew,410.10\nTotal Asia,410.10\nOak,100.25\nElm,200.50\nSubtotal,300.75";
+    let refusal = import::any_table(mixed.as_bytes(), &Options::default(), Some(TotalRow::Drop)).unwrap_err();
+    assert!(refusal.cause.contains("maybe by chance"), "{refusal}");
+    assert_eq!(totals("fund,value\nOak,5\nTotal Return,5\nElm,7\nTotal,17"), [5]);
     assert_eq!(totals("fund,value\nOak,1.5\nElm,1.5\nEurope,3\nYew,4\nAsh,9"), [4]);
     assert!(totals("share,year,price\nShell,2025,5\nTotal Energies,2025,9\nEni,2025,3").is_empty());
 }

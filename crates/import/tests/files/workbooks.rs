@@ -20,14 +20,14 @@ fn sheet(rows: &str) -> String {
     format!("<sheetData>{}</sheetData>", rows.lines().zip(1..).map(row).collect::<String>())
 }
 
-/// The sheets are named `S1`, `S2` and so on. The one shared string is `Yew`, and style 1 is a date.
+/// The sheets are named `Sheet1`, `Sheet2` and so on. The one shared string is `Yew`, and style 1 is a date.
 fn parts(sheets: &[String]) -> Vec<(String, String)> {
     const TYPES: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     let link = |id: usize, kind, target: &str| {
         format!(r#"<Relationship Id="r{id}" Type="{TYPES}/{kind}" Target="{target}"/>"#)
     };
     let each = |part: &dyn Fn(usize) -> String| (1..=sheets.len()).map(part).collect::<String>();
-    let listed = each(&|nth| format!(r#"<sheet name="S{nth}" sheetId="{nth}" r:id="r{nth}"/>"#));
+    let listed = each(&|nth| format!(r#"<sheet name="Sheet{nth}" sheetId="{nth}" r:id="r{nth}"/>"#));
     let links = each(&|nth| link(nth, "worksheet", &format!("worksheets/sheet{nth}.xml")));
     let mut parts = Vec::new();
     let mut add = |name: &str, xml: &str| parts.push((name.into(), xml.into()));
@@ -111,10 +111,10 @@ fn of_several_tables_the_user_names_one() {
     let table = |amount| sheet(&format!("fund|token|amount\nYew|CASH|#{amount}"));
     assert_eq!(amounts(books(workbook(&[table(1), sheet("")]))), ["1"]);
     let both = workbook(&[table(1), table(2)]);
-    assert_refused(books(&both), None, "\"S1\", \"S2\" each have a table");
+    assert_refused(books(&both), None, "\"Sheet1\", \"Sheet2\" each have a table");
     let named = |sheet: &str| books_with(&both, &Options { sheet: Some(sheet.into()), ..Options::default() }, None);
-    assert_eq!(amounts(named("S2")), ["2"]);
-    assert_refused(named("S3"), None, "no sheet \"S3\"");
+    assert_eq!(amounts(named("Sheet2")), ["2"]);
+    assert_refused(named("Sheet3"), None, "no sheet \"Sheet3\"");
 }
 
 #[test]
@@ -210,7 +210,7 @@ fn a_shared_string_needs_a_number() {
 fn a_hidden_row_of_the_table_is_refused() {
     let hiding = |sheets: &[String], line: u8| {
         let file = edited(sheets, &format!(r#"<row r="{line}">"#), &format!(r#"<row r="{line}" hidden="1">"#));
-        books_with(file, &Options { sheet: Some("S2".into()), ..naming("Title") }, None)
+        books_with(file, &Options { sheet: Some("Sheet2".into()), ..naming("Title") }, None)
     };
     let sheets = [sheet("a\nb\nc\nd\ne\nf"), sheet("Title\nfund|token|amount\nYew|CASH|#6\n\nYew|GOLD|#7")];
     assert_refused(hiding(&sheets, 5), 5, "hidden");
@@ -223,7 +223,9 @@ fn a_hidden_row_of_the_table_is_refused() {
 #[test]
 fn sheets_that_share_a_part_are_refused() {
     let sheets = [sheet("fund|token|amount\nYew|CASH|#6"), sheet("Cover"), sheet("Notes")];
-    for (old, new) in [("worksheets/sheet3", "/xl/worksheets/SHEET2"), (r#"r:id="r3""#, r#"r:id="r2""#), ("S3", "S2")] {
+    for (old, new) in
+        [("worksheets/sheet3", "/xl/worksheets/SHEET2"), (r#"r:id="r3""#, r#"r:id="r2""#), ("Sheet3", "Sheet2")]
+    {
         assert_refused(books(edited(&sheets, old, new)), None, "two sheets");
     }
 }
@@ -240,9 +242,9 @@ fn a_row_with_no_height_is_hidden() {
 fn a_hidden_sheet_is_read_only_if_it_is_named() {
     for state in ["hidden", "veryHidden"] {
         let sheets = [sheet("fund|token|qty\nYew|CASH|#9"), sheet("fund|token|amount\nYew|CASH|#6")];
-        let file = edited(&sheets, r#"name="S2""#, &format!(r#"name="S2" state="{state}""#));
-        assert_refused(books(&file), None, "\"S2\" is hidden");
-        let options = Options { sheet: Some("S2".into()), ..Options::default() };
+        let file = edited(&sheets, r#"name="Sheet2""#, &format!(r#"name="Sheet2" state="{state}""#));
+        assert_refused(books(&file), None, "\"Sheet2\" is hidden");
+        let options = Options { sheet: Some("Sheet2".into()), ..Options::default() };
         assert_eq!(amounts(books_with(&file, &options, None)), ["6"]);
     }
 }
@@ -280,15 +282,15 @@ fn no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated() {
 
 #[test]
 fn another_sheet_that_holds_anything_is_passed_over_only_if_the_tables_is_named() {
-    let named = Options { sheet: Some("S1".into()), ..Options::default() };
+    let named = Options { sheet: Some("Sheet1".into()), ..Options::default() };
     for other in ["Prepared by Ann", "Yew|GOLD|#5"] {
         let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet(other)]);
-        assert_refused(books(&file), None, r#"the sheet "S2" is not read"#);
-        assert_refused(books(&file), None, r#"(--sheet "S1")"#);
+        assert_refused(books(&file), None, r#"the sheet "Sheet2" is not read"#);
+        assert_refused(books(&file), None, r#"(--sheet "Sheet1")"#);
         assert_eq!(amounts(books_with(&file, &named, None)), ["7"]);
     }
     let continued = workbook(&[sheet(&format!("fund|wallet\nOak|{WALLET}")), sheet(&format!("Elm|{WALLET}"))]);
-    assert_refused(funds(continued), None, r#"the sheet "S2" is not read"#);
+    assert_refused(funds(continued), None, r#"the sheet "Sheet2" is not read"#);
 }
 
 #[test]
@@ -303,7 +305,7 @@ fn a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named()
     };
     let printed =
         |text: &str| workbook(&[format!("{table}<headerFooter><oddHeader>{text}</oddHeader></headerFooter>")]);
-    let read = |file: &[u8], text| books_with(file, &Options { sheet: Some("S1".into()), ..naming(text) }, None);
+    let read = |file: &[u8], text| books_with(file, &Options { sheet: Some("Sheet1".into()), ..naming(text) }, None);
     let comment = r#"<comments><authors><author>Al</author></authors><commentList><comment ref="C1"><text><r><t>in thou</t></r><r><t>sands</t></r></text></comment></commentList></comments>"#;
     let text_box =
         "<xdr:wsDr><xdr:col>4</xdr:col><xdr:txBody><a:p><a:t>in thousands</a:t></a:p></xdr:txBody></xdr:wsDr>";
@@ -434,9 +436,9 @@ fn a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named()
         |file: &[u8], name: &str, text| books_with(file, &Options { sheet: Some(name.into()), ..naming(text) }, None);
     let covered = |cover| workbook(&[table(), sheet(cover)]);
     for (file, name, text) in [
-        (covered("Acme Ltd\nUnaudited. All amounts in thousands"), "S1", "All amounts in thousands"),
-        (covered("Units|USD '000"), "S1", "USD '000"),
-        (edited(&[table()], "S1", "In millions"), "In millions", "In millions"),
+        (covered("Acme Ltd\nUnaudited. All amounts in thousands"), "Sheet1", "All amounts in thousands"),
+        (covered("Units|USD '000"), "Sheet1", "USD '000"),
+        (edited(&[table()], "Sheet1", "In millions"), "In millions", "In millions"),
     ] {
         assert_refused(read(&file, name, "Draft"), 1, &format!("{text:?} is not read"));
         assert_eq!(amounts(read(&file, name, text)), ["7"]);
@@ -444,14 +446,14 @@ fn a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named()
         assert_eq!(own.unwrap().columns[2].sum().as_deref(), Some("7"), "an own table is read as it stands");
     }
     for cover in ["Thousand Oaks LP\nMateriality is USD 5 million", "No thousands separator", "Fund|Desk|NAV ($m)"] {
-        assert_eq!(amounts(read(&covered(cover), "S1", "Draft")), ["7"]);
+        assert_eq!(amounts(read(&covered(cover), "Sheet1", "Draft")), ["7"]);
     }
 }
 
 #[test]
 fn known_issue_a_scale_in_unusual_words_is_not_seen_on_a_cover() {
     let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet("The last three digits are left out")]);
-    assert_eq!(amounts(books_with(file, &Options { sheet: Some("S1".into()), ..Options::default() }, None)), ["7"]);
+    assert_eq!(amounts(books_with(file, &Options { sheet: Some("Sheet1".into()), ..Options::default() }, None)), ["7"]);
 }
 
 #[test]
@@ -462,7 +464,7 @@ fn all_text_on_the_other_sheets_of_prices_must_be_named() {
         ("Factor|of|#1000", "Factor of 1000"),
     ] {
         assert_refused(prices(&with(other), &Options::default()), 1, &format!("(--ignore-text \"prices:{text}\")"));
-        let named = Options { sheet: Some("prices:S1".into()), ..Options::default() };
+        let named = Options { sheet: Some("prices:Sheet1".into()), ..Options::default() };
         assert_refused(prices(&with(other), &named), 1, "is not read");
         assert_eq!(prices(&with(other), &naming(&format!("|prices:{text}"))), Ok(1));
     }
@@ -474,13 +476,16 @@ fn all_text_on_the_other_sheets_of_prices_must_be_named() {
 fn each_file_of_a_reconciliation_has_its_own_sheet() {
     let on = |sheet: &str| Options { sheet: Some(sheet.into()), ..Options::default() };
     let vendors = workbook(&[sheet("token|price\nCASH|#2"), sheet("token|price\nCASH|#2\nGOLD|#3")]);
-    assert_refused(prices(&vendors, &on("S2")), None, "(--sheet \"S2|prices:S1\")");
-    assert_eq!([prices(&vendors, &on("S2|prices:S1")), prices(&vendors, &on("prices:S2|exclude:S1"))], [Ok(1), Ok(2)]);
+    assert_refused(prices(&vendors, &on("Sheet2")), None, "(--sheet \"Sheet2|prices:Sheet1\")");
+    assert_eq!(
+        [prices(&vendors, &on("Sheet2|prices:Sheet1")), prices(&vendors, &on("prices:Sheet2|exclude:Sheet1"))],
+        [Ok(1), Ok(2)]
+    );
     let table = |amount| sheet(&format!("fund|token|amount\nYew|CASH|#{amount}"));
-    let clients = edited(&[table(1), table(2)], "S2", "A|B");
-    assert_eq!(amounts(books_with(&clients, &on("A|B|prices:S1"), None)), ["2"]);
-    assert_refused(books_with(&clients, &on("prices:S2"), None), None, "(--sheet \"S1|prices:S2\")");
-    assert_eq!(amounts(books_with("fund,token,amount\nYew,CASH,1", &on("prices:S2"), None)), ["1"]);
+    let clients = edited(&[table(1), table(2)], "Sheet2", "A|B");
+    assert_eq!(amounts(books_with(&clients, &on("A|B|prices:Sheet1"), None)), ["2"]);
+    assert_refused(books_with(&clients, &on("prices:Sheet2"), None), None, "(--sheet \"Sheet1|prices:Sheet2\")");
+    assert_eq!(amounts(books_with("fund,token,amount\nYew,CASH,1", &on("prices:Sheet2"), None)), ["1"]);
 }
 
 #[test]
@@ -524,7 +529,7 @@ fn the_currency_in_a_prices_format_is_that_of_the_others_and_of_its_table() {
 
 #[test]
 fn a_note_beside_another_table_of_prices_must_be_named() {
-    let first = Options { sheet: Some("prices:S1".into()), ..Options::default() };
+    let first = Options { sheet: Some("prices:Sheet1".into()), ..Options::default() };
     let with = |rest: &str| {
         prices(&workbook(&[sheet("token|price\nCASH|#2"), sheet(&format!("token|price\nCASH|#3{rest}"))]), &first)
     };
@@ -538,8 +543,22 @@ fn a_note_beside_another_table_of_prices_must_be_named() {
 
 #[test]
 fn a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds() {
-    let read = |name: &str, options: &Options| prices(&edited(&[sheet("token|price\nCASH|#2")], "S1", name), options);
-    for name in ["Closing 30 Jun 2021", "2025-11-30", "px_20240101", "30 June", "June", "Nov25", "Q2", "FY24"] {
+    let read =
+        |name: &str, options: &Options| prices(&edited(&[sheet("token|price\nCASH|#2")], "Sheet1", name), options);
+    for name in [
+        "Closing 30 Jun 2021",
+        "2025-11-30",
+        "px_20240101",
+        "30 June",
+        "June",
+        "Nov25",
+        "Q2",
+        "FY24",
+        "YE24",
+        "Prices24",
+        "Dez24",
+        "Qtr2",
+    ] {
         assert_refused(read(name, &Options::default()), 1, "another date");
         assert_eq!(read(name, &naming(&format!("prices:{name}"))), Ok(1));
     }
@@ -550,5 +569,5 @@ fn a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds() {
 
 #[test]
 fn known_issue_a_currency_in_the_name_of_a_sheet_of_prices_is_not_read() {
-    assert_eq!(prices(&edited(&[sheet("token|Price USD\nCASH|#2")], "S1", "In EUR"), &Options::default()), Ok(1));
+    assert_eq!(prices(&edited(&[sheet("token|Price USD\nCASH|#2")], "Sheet1", "In EUR"), &Options::default()), Ok(1));
 }
