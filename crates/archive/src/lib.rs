@@ -13,7 +13,7 @@ mod location;
 mod log;
 mod marker;
 mod memory;
-mod moved;
+mod notes;
 mod packs;
 mod roll_call;
 mod sameness;

@@ -76,7 +76,11 @@ impl State {
             // Only the stores know which copies they have.
             Kind::QueryLog => {
                 let is_recorded = self.record.repairs.query_log_put_back <= self.recorded_revision();
-                only_unarchived(self.record.query_log_owed.is_some() || !is_recorded)
+                // An upgrade may not have moved an earlier version's log yet. A piece that has no copy left is a named loss.
+                let has_copy = |id: &FileId| self.files.get(*id).is_some_and(|file| !file.copies.is_empty());
+                let is_unmoved =
+                    self.query_log.pieces.keys().any(has_copy) || !self.query_log.spools.by_node.is_empty();
+                only_unarchived(self.record.query_log_owed.is_some() || !is_recorded || is_unmoved)
             }
         }
     }

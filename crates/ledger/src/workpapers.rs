@@ -98,7 +98,7 @@ impl Topics {
     }
 }
 
-/// A file of entries.
+/// Some entries in a row. Their file ends with them, and also has earlier ones if a restore has split it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub end: End,
@@ -260,15 +260,17 @@ impl State {
 
     /// Has a restored cluster take `paper` from its [object](Paper::object), in place of a file that cannot be read.
     ///
-    /// If the object has only the `beginning` of a file of entries, the rest becomes a part of its own, which is lost.
+    /// If the object has only the `beginning` of a file of entries, the rest becomes a part of its own. That keeps the file,
+    /// which may yet be put back.
     pub fn replace_paper(&mut self, paper: Paper, beginning: Option<Part>) {
-        let replaced = self.workpapers.papers.insert(paper, None).flatten();
-        self.files.unlist(replaced, self.revision);
+        let mut replaced = self.workpapers.papers.insert(paper, None).flatten();
         if let (Paper::Entries(before), Some(beginning)) = (paper, beginning) {
             let (parts, kept) = (&mut self.workpapers.parts, beginning.end.entries);
             let whole = parts.insert(before, beginning);
             parts.extend(whole.map(|rest| (kept, rest)));
+            self.workpapers.papers.extend(replaced.take().map(|id| (Paper::Entries(kept), Some(id))));
         }
+        self.files.unlist(replaced, self.revision);
     }
 
     /// The entries that no disk can take back. No other may be shown, or built upon.

@@ -147,7 +147,7 @@ impl QueryLog {
             }
         };
         // In a task, since it computes for long.
-        let migration = tokio::task::JoinSet::from_iter([legacy::migrate(self.links.clone(), store)]);
+        let migration = tokio::task::JoinSet::from_iter([legacy::migrate(self.clone(), store)]);
         tokio::join!(
             self.resume(),
             self.refill(),

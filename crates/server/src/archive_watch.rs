@@ -4,7 +4,7 @@ use anyhow::Result;
 use archive::{Archive, Error};
 use consensus::{Consensus, Halt};
 use futures::{StreamExt, stream};
-use ledger::{Ledger, Vitals};
+use ledger::{Command, Ledger, RecordStep, Vitals};
 use std::{ops::RangeInclusive, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +19,7 @@ pub async fn watch(archive: &Archive, ledger: &Consensus, is_member: bool) -> Re
         refused = check(archive, if is_member { MEMBERS_REST } else { OTHERS_REST }) => Err(refused.into()),
         stray = ledger.stray_archive() => Err(stray.into()),
         () = answer_roll_calls(archive, ledger), if is_member => unreachable!("a member listens for as long as it runs"),
+        never = mend_when_remade(archive, ledger), if is_member => never,
         never = report(archive, ledger.vitals()) => never,
     }
 }
@@ -40,6 +41,24 @@ async fn check(archive: &Archive, rest: RangeInclusive<Duration>) -> Error {
             }
         }
     }
+}
+
+/// It looks at its start, and after each problem. So does whoever would call the archive whole.
+async fn mend_when_remade(archive: &Archive, ledger: &Consensus) -> ! {
+    let mut is_due = true;
+    loop {
+        sleep(*MEMBERS_REST.start()).await;
+        is_due = archive.problem().is_some() || (is_due && mend_if_remade(archive, ledger).await.is_err());
+    }
+}
+
+/// Has the cluster put back all that the archive lacks, if `set-archive` has found a part of it gone.
+pub async fn mend_if_remade(archive: &Archive, ledger: &Consensus) -> Result<()> {
+    if archive.is_remade().await? {
+        ledger.submit(Command::Record(RecordStep::Mend)).await?;
+        archive.forget_remade().await?;
+    }
+    Ok(())
 }
 
 /// With a bucket, the others leave this to the leader for as long as that can do it.

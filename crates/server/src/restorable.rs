@@ -96,7 +96,12 @@ impl Keeping {
 /// `None` if its repair is under way.
 async fn has_newest(node: &Node, view: &State, kind: Kind) -> Result<Option<bool>> {
     match kind {
-        Kind::Record => Ok(Record::has_end_of(&node.archive, view).await?),
+        Kind::Record => {
+            crate::archive_watch::mend_if_remade(&node.archive, &node.ledger).await?;
+            // Another node may have taken the note since `view`.
+            let is_mending = node.ledger.confirmed_view().await?.record.query_log_owed.is_some();
+            Ok(Record::has_end_of(&node.archive, view).await?.filter(|_| !is_mending))
+        }
         Kind::Blocks | Kind::Registers => {
             let newest = block_in_place(|| view.listed(kind).next_back()?.1.pop());
             let Some(file) = newest else { return Ok(Some(true)) };

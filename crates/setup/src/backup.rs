@@ -88,7 +88,7 @@ impl Backup {
 
     /// Its dispute, if the ledger that has `recorded` may never have got that, and has not resolved it since.
     pub fn unrecorded_dispute(&self, recorded: &State) -> Option<Conflict> {
-        let seen = self.archive.as_ref().filter(|archive| archive.was_behind)?.recorded;
+        let seen = self.archive.as_ref().filter(|it| it.was_behind || recorded.revision < it.recorded)?.recorded;
         self.genesis.conflict.filter(|dispute| !recorded.has_resolved(dispute, seen))
     }
 

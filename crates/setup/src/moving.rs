@@ -57,6 +57,9 @@ pub async fn arrive(
         }
     }
     new.establish().await?;
+    if is_empty && has_record(new).await? {
+        new.note_remade().await?;
+    }
     let copies = Copies::of(new, key, earlier, accepts_older).unused(Some(cluster)).await?;
     if is_empty {
         Record::reserve(new, cluster).await?;

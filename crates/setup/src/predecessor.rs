@@ -17,6 +17,8 @@ pub struct Predecessor {
     pub archive: Archive,
     pub keys: Keys,
     pub backup: Option<Backup>,
+    /// Whether the operator has said that the archive may be an older copy.
+    pub may_be_older: bool,
 }
 
 impl Predecessor {
@@ -59,6 +61,10 @@ impl Predecessor {
         )
     }
 
+    pub fn is_older_than_backup(&self, state: &State) -> bool {
+        self.backup.as_ref().and_then(|backup| backup.archive.as_ref()).is_some_and(|it| state.revision < it.recorded)
+    }
+
     /// Where the backup says that the archive is.
     pub fn named_place(&self) -> Option<&Location> {
         Some(&self.backup.as_ref()?.archive.as_ref()?.location)
@@ -81,8 +87,12 @@ impl Predecessor {
     async fn checked_record(&self) -> Result<Record> {
         let record = Record::read(&self.archive).await?;
         let mut record = record.with_context(|| format!("the archive {} has no record", self.location))?;
-        let known = self.backup.as_ref().and_then(|backup| backup.archive.as_ref()).map(|it| it.recorded);
-        ensure!(Some(record.state.revision) >= known, "the archive {} is older than the backup", self.location);
+        ensure!(
+            self.may_be_older || !self.is_older_than_backup(&record.state),
+            "the archive {} is older than the backup. --accept-older-copy takes its blocks and its query log, and gives up \
+             the backup's later changes",
+            self.location
+        );
         let unrecorded = self.backup.as_ref().and_then(|backup| backup.unrecorded_dispute(&record.state));
         let dispute = &mut record.state.log.conflict;
         *dispute = [*dispute, unrecorded].into_iter().flatten().min_by_key(|it| it.lower.height);

@@ -210,6 +210,12 @@ impl Restore {
         if let missing @ 1.. = survey.unlisted_blocks(state).await? {
             eprintln!("note: the archive lacks {missing} certified blocks, which are a gap until a source serves them");
         }
+        if survey.old.is_older_than_backup(state) {
+            eprintln!(
+                "note: this gives up the changes that only the backup has, revocations included. --accept-loss keeps those, \
+                 and gives up the query log instead"
+            );
+        }
         survey.rescue(state).await?.tell();
         println!("{}", survey.old.describe_end(state).await);
         Ok(())
@@ -255,7 +261,13 @@ impl Restore {
         let key = key.or(named.map(|it| archive::Key(it.key.0))).unwrap_or_else(|| wrapping.archive_key());
         let location = location.seen_from(&std::env::current_dir()?);
         let archive = Archive::open(&location, key.clone())?;
-        Ok(Predecessor { location, archive, keys: Keys { wrapping, archive: key }, backup })
+        Ok(Predecessor {
+            location,
+            archive,
+            keys: Keys { wrapping, archive: key },
+            backup,
+            may_be_older: self.accept_older_copy,
+        })
     }
 }
 

@@ -30,6 +30,7 @@ use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use writers::Writers;
+use zstd::zstd_safe::find_frame_compressed_size;
 
 /// A file of entries is extended while it stays below this.
 const PART_BYTES: usize = 64 << 10;
@@ -139,7 +140,11 @@ impl Workpapers {
             |why| Error::Unavailable(format!("the file {} of the registers of breaks {why}", String::from(paper)));
         let id = view.workpapers.papers.get(&paper).ok_or_else(|| absent("is lost"))?;
         let file = id.and_then(|id| view.files.get(id)).ok_or_else(|| absent("is still being restored"))?;
-        Ok(self.store.read_all(file).await?)
+        let bytes = self.store.read_all(file).await?;
+        Ok(match paper {
+            Paper::Entries(before) => last_entries(bytes, view.workpapers.parts[&before].end.entries - before),
+            Paper::Attachment(_) => bytes,
+        })
     }
 
     async fn load(&self, view: &State) -> Result<RwLockReadGuard<'_, Loaded>> {
@@ -306,6 +311,14 @@ impl Workpapers {
         let file = file_of(view, Paper::Entries(view.workpapers.parts.get_max()?.0))?;
         self.store.read_all(Some(file).filter(|it| it.bytes as usize + bytes < PART_BYTES)?).await.ok()
     }
+}
+
+/// A file that a restore has split begins before its part.
+fn last_entries(file: Bytes, count: u64) -> Bytes {
+    let next =
+        |start: &usize| Some(start + find_frame_compressed_size(&file[*start..]).ok()?).filter(|&it| it < file.len());
+    let starts = Vec::from_iter(std::iter::successors(Some(0), next));
+    file.slice(starts[starts.len().saturating_sub(count as usize)]..)
 }
 
 fn file_of(view: &State, paper: Paper) -> Option<&File> {

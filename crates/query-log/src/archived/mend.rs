@@ -216,7 +216,7 @@ impl QueryLog {
 }
 
 /// Gives each round of 0.5.0 an object beside its slot, which stores can then copy.
-async fn copy_released_rounds(objects: &Objects, last: u64) -> Result<()> {
+pub(super) async fn copy_released_rounds(objects: &Objects, last: u64) -> Result<()> {
     let ids = Vec::from_iter((1..=last).map(RoundId::in_slot));
     for some in ids.chunk_by(|a, b| a.place().0 == b.place().0) {
         let listed = objects.archive.list(&some[0].place().0).await?;

@@ -2,8 +2,10 @@
 
 use super::compare::{Scope, compare};
 use super::copies::Copies;
-use super::{PAST_SHARE, Problem, may_have_copies};
+use super::mend::copy_released_rounds;
+use super::{Objects, PAST_SHARE, Problem, may_have_copies};
 use crate::QueryLog;
+use crate::round::Head;
 use crate::spool::unless_absent;
 use anyhow::{Result, ensure};
 use net::durable;
@@ -94,6 +96,14 @@ impl QueryLog {
     }
 
     async fn compare_at_start(&self, scopes: &[Scope<'_>]) -> Result<()> {
+        if scopes.contains(&Scope::Own) {
+            let objects = &Objects::mending(&self.links);
+            let copied = async {
+                copy_released_rounds(objects, Head::load(objects, self.links.clock.now()).await?.round.released).await
+            };
+            // A round that cannot be decoded is named by whoever reads it.
+            copied.await.or_else(|error| if error.is::<archive::Error>() { Err(error) } else { Ok(()) })?;
+        }
         for &scope in scopes {
             ensure!(!compare(&self.links, scope).await?.has_failed_itself, "it cannot list or take them");
         }

@@ -45,6 +45,8 @@ pub(crate) struct Collected {
     pub migrating: Vec<NodeName>,
     /// False if the round is only a reader's.
     pub is_archived: bool,
+    /// Whether the stores have it too, and the spools have been told to remember it.
+    pub is_released: bool,
 }
 
 /// One pass over the spools.
@@ -143,7 +145,7 @@ impl QueryLog {
             let (RoundId { number, nonce }, slot) = (round.id, head.slot() + u64::from(is_new));
             pass.release(LastRound { number, time: round.time, nonce, slot }, is_copied).await;
             if !is_partial {
-                return Ok(Collected { round, migrating, is_archived: true });
+                return Ok(Collected { round, migrating, is_archived: true, is_released: is_copied });
             }
         }
         bail!("other nodes keep collecting the query log at the same time")
@@ -187,7 +189,12 @@ impl QueryLog {
             pass.books.losses.insert(Loss { since: None, until, node: None, error: error.clone() });
         }
         let (migrating, pieces) = (pass.survey.migrating(), pass.packer.finish().await?);
-        Ok(Collected { round: base.successor(pieces, pass.books, now), migrating, is_archived: false })
+        Ok(Collected {
+            round: base.successor(pieces, pass.books, now),
+            migrating,
+            is_archived: false,
+            is_released: false,
+        })
     }
 }
 

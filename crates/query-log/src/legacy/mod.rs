@@ -15,7 +15,7 @@ use crate::collect::Collected;
 use crate::line::{Damaged, Splitter};
 use crate::links::{Links, running};
 use crate::piece::Packer;
-use crate::{Entry, Loss};
+use crate::{Entry, Loss, QueryLog};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -49,12 +49,13 @@ pub(crate) struct Migration {
 }
 
 /// It never returns.
-pub(crate) async fn migrate(links: Arc<Links>, store: Arc<dyn Store>) {
+pub(crate) async fn migrate(log: Arc<QueryLog>, store: Arc<dyn Store>) {
+    let links = &log.links;
     let (mut progressed, mut left, mut has_moved_spool) = (Instant::now(), None, false);
     loop {
         let steps = async {
-            has_moved_spool = has_moved_spool || spools::move_own(&links).await?;
-            pieces::move_strays(&links, &*store).await?;
+            has_moved_spool = has_moved_spool || spools::move_own(&log).await?;
+            pieces::move_strays(&log, &*store).await?;
             let view = links.ledger.view();
             let remaining = view.query_log.pieces.len() + view.query_log.spools.by_node.len();
             if left.replace(remaining) != Some(remaining) {
@@ -63,7 +64,7 @@ pub(crate) async fn migrate(links: Arc<Links>, store: Arc<dyn Store>) {
             let line = Vec::from_iter(running(&view).map(|node| &node.info.name));
             let is_ours = remaining > 0 && jobs::falls_to(links.name(), &line, progressed.elapsed(), PATIENCE);
             drop(view);
-            if is_ours { pieces::move_some(&links, &*store).await } else { Ok(false) }
+            if is_ours { pieces::move_some(&log, &*store).await } else { Ok(false) }
         };
         match steps.await {
             Ok(true) => continue,

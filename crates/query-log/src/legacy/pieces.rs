@@ -1,10 +1,9 @@
 //! The pieces that 0.4.0 and earlier kept in the stores: zstd frames of JSON lines, and from 0.3.0 on an index after them.
 
 use super::{Import, lapses, waiting};
-use crate::Loss;
-use crate::links::Links;
 use crate::round::{self, Books};
 use crate::spool::unless_absent;
+use crate::{Loss, QueryLog};
 use anyhow::Result;
 use bytes::{Buf, Bytes};
 use futures::{Stream, stream};
@@ -13,7 +12,6 @@ use ledger::query_log::{Change, Spools};
 use ledger::{File, Grant, State, Task, Work};
 use std::io::Read;
 use std::path::Path;
-use std::sync::Arc;
 use store::{Store, blocking};
 use zstd::stream::raw::{Decoder, Operation};
 
@@ -39,7 +37,8 @@ pub(super) fn losses(view: &State, began: Timestamp) -> Vec<Loss> {
 }
 
 /// Moves some pieces, and closes the old spools' accounts once no node can change them. Returns whether it did either.
-pub(super) async fn move_some(links: &Arc<Links>, store: &dyn Store) -> Result<bool> {
+pub(super) async fn move_some(log: &QueryLog, store: &dyn Store) -> Result<bool> {
+    let links = &log.links;
     // A clone, because a view would keep every node from deleting files meanwhile.
     let mut state = State::clone(&*links.ledger.confirmed_view().await?);
     let (mut import, mut moved, mut bytes) = (Import::new(&links.archive), Vec::new(), 0);
@@ -58,7 +57,7 @@ pub(super) async fn move_some(links: &Arc<Links>, store: &dyn Store) -> Result<b
     moved.iter().for_each(|id| _ = state.query_log.pieces.remove(id));
     let pieces = if moved.is_empty() { Vec::new() } else { import.packer.finish().await? };
     let now = || links.clock.now();
-    let books = round::move_in(links, pieces, |books| {
+    let books = round::move_in(log, pieces, |books| {
         books.losses.extend(import.losses.iter().cloned());
         let (began, mut state) = (*books.migration.began.get_or_insert_with(now), state.clone());
         if let Some(losses) = lasting_losses(&state, books, began) {
@@ -116,10 +115,11 @@ fn decompress<'a>(
 }
 
 /// Moves the pieces that only a ledger which was given up listed. Each node does so for its own store.
-pub(super) async fn move_strays(links: &Arc<Links>, store: &dyn Store) -> Result<()> {
+pub(super) async fn move_strays(log: &QueryLog, store: &dyn Store) -> Result<()> {
     let Some(strays) = store.strays() else { return Ok(()) };
     for (name, path) in strays.held() {
-        let (mut rest, mut import) = (blocking(move || read_if_like_piece(&path)).await?, Import::new(&links.archive));
+        let (mut rest, mut import) =
+            (blocking(move || read_if_like_piece(&path)).await?, Import::new(&log.links.archive));
         // No hash is known for the file, so only whole frames that pass their checksums count.
         while let Ok(length) = zstd::zstd_safe::find_frame_compressed_size(&rest) {
             let text = zstd::decode_all(&*rest.split_to(length)).unwrap_or_default();
@@ -127,7 +127,7 @@ pub(super) async fn move_strays(links: &Arc<Links>, store: &dyn Store) -> Result
         }
         let pieces = import.packer.finish().await?;
         if !pieces.is_empty() {
-            round::move_in(links, pieces, |_| {}).await?;
+            round::move_in(log, pieces, |_| {}).await?;
         }
         strays.release(name);
     }

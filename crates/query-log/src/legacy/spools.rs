@@ -1,7 +1,7 @@
 //! A spool of 0.4.0 and earlier: files of lines, of which the ledger has the position that was last collected.
 
 use super::Import;
-use crate::links::Links;
+use crate::QueryLog;
 use crate::round;
 use crate::spool::{file_names, unless_absent};
 use anyhow::Result;
@@ -9,9 +9,9 @@ use bytes::Bytes;
 use futures::stream;
 use ledger::query_log::Position;
 use net::on_disk::is_device_error;
+use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::{fs, sync::Arc};
 use store::blocking;
 
 const FILE_SUFFIX: &str = ".jsonl";
@@ -27,7 +27,8 @@ pub(crate) fn spool_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Returns whether that is done. It is not before the ledger has been founded and upgraded.
-pub(super) async fn move_own(links: &Arc<Links>) -> Result<bool> {
+pub(super) async fn move_own(log: &QueryLog) -> Result<bool> {
+    let links = &log.links;
     let view = links.ledger.view();
     let is_current =
         view.nodes.get(links.name()).is_some_and(|it| it.incarnation == links.ledger.vitals().incarnation());
@@ -57,7 +58,7 @@ pub(super) async fn move_own(links: &Arc<Links>) -> Result<bool> {
         }
     }
     let (pieces, losses, now) = (import.packer.finish().await?, import.losses, || links.clock.now());
-    round::move_in(links, pieces, |books| {
+    round::move_in(log, pieces, |books| {
         books.losses.extend(losses.iter().cloned());
         books.migration.began.get_or_insert_with(now);
         // A second try finds files removed.

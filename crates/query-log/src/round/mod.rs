@@ -10,15 +10,16 @@ mod released;
 pub(crate) use head::Head;
 pub use inheritance::Inheritance;
 
-use crate::Loss;
 use crate::account::Accounts;
 use crate::archived::{HISTORY, Objects, Replication};
+use crate::collect::Collected;
 use crate::legacy::Migration;
 use crate::links::Links;
 use crate::piece::{Extent, Piece};
 use crate::roster::Roster;
 use crate::starts::Starts;
-use anyhow::{Context, Result, bail};
+use crate::{Loss, QueryLog};
+use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Entry, Error, Position};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -318,18 +319,25 @@ pub(crate) async fn add_from(links: &Arc<Links>, pieces: Vec<Piece>, change: imp
     add(&Objects::of(links), pieces, || links.clock.now(), change).await
 }
 
-/// [`add_from`] for entries whose source is removed afterwards. It waits until the stores have them.
-pub(crate) async fn move_in(links: &Arc<Links>, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Books> {
-    let (has_entries, round) = (!pieces.is_empty(), add_from(links, pieces, change).await?);
+/// [`add_from`] for entries whose source is removed afterwards. It waits until the stores have them and the spools remember
+/// a round that leads to them, so that they outlive the archive.
+pub(crate) async fn move_in(log: &QueryLog, pieces: Vec<Piece>, change: impl Fn(&mut Books)) -> Result<Books> {
+    let (has_entries, objects) = (!pieces.is_empty(), &Objects::of(&log.links));
+    let round = add_from(&log.links, pieces, change).await?;
     if !has_entries {
         return Ok(round.books);
     }
+    const LOST: &str = "the archive has lost a round that was just written";
     loop {
-        match Objects::of(links).replicate(round.objects()).await? {
-            Replication::Done => return Ok(round.books),
-            Replication::Lost => bail!("the archive has lost a round that was just written"),
-            Replication::Refused => tokio::time::sleep(RETRY_INTERVAL).await,
+        let replication = objects.replicate(round.objects()).await?;
+        ensure!(replication != Replication::Lost, LOST);
+        if replication == Replication::Done
+            && let Collected { round: later, is_released: true, .. } = log.archive_spools().await?
+        {
+            ensure!(later.includes(objects, round.id, round.time).await?, LOST);
+            return Ok(round.books);
         }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -77,6 +77,34 @@ async fn pieces_and_spools_arrive_whole_and_leave_nothing_though_a_node_is_late(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_has_been_moved_outlives_an_archive_that_is_lost_at_once() -> Result<()> {
+    let (mut cluster, _) = upgraded(Vec::new()).await?;
+    cluster.log(0).collect().await?;
+    cluster.maintain(0);
+    eventually("the piece to go", async || cluster.ledger.view().query_log.pieces.is_empty()).await;
+    cluster.stop(0).await;
+    cluster.lose_archive().await?;
+    // The reader would otherwise wait for the other spools.
+    cluster.timeouts.read = std::time::Duration::from_secs(1);
+    cluster.start(0).await?;
+    cluster.restart([2], crate::rig::KEEP).await?;
+    cluster.log(2).collect().await?;
+    assert_eq!(cluster.summary().await?.0, ["stored", "spooled"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archive_lacks_an_earlier_versions_log_until_that_has_been_moved() -> Result<()> {
+    let (mut cluster, _) = upgraded(Vec::new()).await?;
+    let lacks = |cluster: &Cluster| cluster.ledger.view().lack(ledger::keeping::Kind::QueryLog).unarchived;
+    assert_eq!(lacks(&cluster), 1);
+    (0..3).for_each(|nth| cluster.maintain(nth));
+    await_the_end(&cluster).await;
+    assert_eq!(lacks(&cluster), 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_has_not_been_moved_is_named_also_after_a_restore() -> Result<()> {
     let (mut cluster, piece) = upgraded(Vec::new()).await?;
     // That most voters are away is named too.

@@ -165,6 +165,26 @@ async fn a_restore_refuses_an_archive_that_is_gone_older_than_the_backup_or_dama
     acknowledged.assert_kept(&restored).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let early = it.dir().join("early");
+    it.world.client().rows("SELECT 'early'").await?;
+    it.back_up().await?;
+    it.tamper(|stored| copy(stored, &early)).await?;
+    it.make_changes().await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    copy(&early, &it.stored())?;
+    assert_not_restored(it.restore("refused", &[text(&backup)]), "--accept-older-copy takes");
+
+    let restored = it.restore("restored", &[text(&backup), "--accept-older-copy", "--accept-missing-blocks"])?;
+    let _running = it.start(&restored)?;
+    let log = until("the log", || cli(&restored, &["log"])).await?;
+    assert!(log["entries"].to_string().contains("'early'"), "{log}");
+    Ok(())
+}
+
 async fn a_restore_refuses_an_old_copy_of_the_archive(it: Archived) -> Result<()> {
     let (backup, second) = (it.back_up().await?, format!("{}.second", it.location));
     let take_copy = || it.tamper(|stored| copy(stored, &it.stored().with_extension("second")));

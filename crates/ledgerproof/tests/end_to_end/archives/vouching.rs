@@ -100,6 +100,22 @@ async fn the_disks_may_go_once_status_vouches_for_an_archive_that_lost_a_folder(
     samples.assert_restored(&it).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let samples = Samples::make(&it).await?;
+    for _ in 0..3 {
+        it.back_up().await?;
+    }
+    until_vouched_for(&it).await?;
+    let oldest = files_in(&it.stored().join("query-log/history"))?.into_iter().min().context("a round")?;
+    [&it.stored().join("ledgerproof-archive"), &oldest].into_iter().try_for_each(fs::remove_file)?;
+    run(&mut set_archive(&it.world.turn.site, &it.location))?;
+    until_vouched_for(&it).await?;
+    assert!(oldest.exists());
+    samples.assert_restored(&it).await
+}
+
 fn rot(object: &Path) -> Result<()> {
     Ok(fs::write(object, vec![0; fs::metadata(object)?.len() as usize])?)
 }
@@ -154,6 +170,33 @@ async fn a_file_of_entries_that_has_grown_since_the_backup_loses_only_its_later_
     shown["warnings"] = warnings;
     assert_kept(&it, &restored, &shown).await?;
     assert_eq!(admin.json(0, "breaks show B-3").await?["state"], "open");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_entries_that_a_restore_has_split_counts_again_if_it_is_put_back() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (shown, key) = (sign_off(&it).await?, it.dir().join("cluster/wrapping.key"));
+    it.world.cluster.kill()?;
+    let (pack, version) = (pack_of_entries(&it).await?, it.dir().join("version"));
+    fs::rename(&pack, &version)?;
+    let restored =
+        it.restore("split", &["--archive", &it.location, "--wrapping-key", text(&key), "--accept-missing-blocks"])?;
+    let (running, admin) = (it.start(&restored)?, Desk::of_admin(it.dir(), &restored));
+    until("the split file", || admin.is_refused("breaks list fy25", "the entries 3 to 3")).await?;
+    fs::rename(&version, &pack)?;
+    until("a check", || admin.run(0, "check")).await?;
+    assert_kept(&it, &restored, &shown).await?;
+
+    // Neither a longer file nor a backup has the first entries twice.
+    until("another entry", || admin.run(0, "breaks explain B-3 --note Later")).await?;
+    admin.run(0, "backup --out later.json --known-losses-until 2200-01-01T00:00:00Z").await?;
+    drop(running);
+    let (backup, archive) = (it.dir().join("later.json"), it.dir().join("new"));
+    let again = it.restore("again", &[text(&backup), "--accept-loss", "--archive", text(&archive)])?;
+    let (_running, admin) = (it.start(&again)?, Desk::of_admin(it.dir(), &again));
+    assert_eq!(until("the break", || admin.json(0, "breaks show B-1")).await?["history"], shown["history"]);
+    assert_eq!(admin.json(0, "breaks show B-3").await?["state"], "explained");
     Ok(())
 }
 

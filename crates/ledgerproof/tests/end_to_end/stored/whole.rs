@@ -97,6 +97,31 @@ async fn every_released_cluster_starts_on_its_archive_and_gives_the_same_answers
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_stores_have_each_round_of_the_log_of_0_5_0_once_status_passes() -> Result<()> {
+    let (_addresses, turn, no_source) = (lock_addresses()?, Turn::take().await?, NoSource::new()?);
+    let (site, then) = (&turn.site, unpack(&turn.site, &Path::new(super::ARCHIVES).join("0.5.0.tar.xz"))?);
+    let (manifest, rounds) = (
+        stored_cluster(site, &then, &no_source)?,
+        files_under(&site.dir.join("cluster/archive/query-log/rounds")).len(),
+    );
+    let _running = start_nodes(site, &manifest, 0)?;
+    let has_copies = || async {
+        let status = cli(&manifest, &["status"]).await?;
+        let is_refilled =
+            manifest.nodes.iter().all(|node| node.dir.join("query-log.copies").exists() && !refill_mark(node).exists());
+        require(is_refilled && status["query_log_under_replicated"] == false, status.to_string())
+    };
+    until("the log's copies", has_copies).await?;
+    let copies = |number: usize| {
+        let name = format!("query-log.copies/history/000000/{number:03}");
+        manifest.nodes.iter().filter(|node| node.dir.join(&name).exists()).count()
+    };
+    let counts = Vec::from_iter((1..=rounds).map(copies));
+    assert!(rounds > 1 && counts.iter().all(|&count| count >= 2), "{counts:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_earlier_cluster_loses_nothing_if_it_is_killed_at_each_step_of_its_upgrade() -> Result<()> {
     let _addresses = lock_addresses()?;
     for archive in archives()?.iter().filter(|it| is_whole(it) && !is_of(it, env!("CARGO_PKG_VERSION"))) {

@@ -1,8 +1,11 @@
+//! The notes that an operator's command leaves for the cluster.
+//!
 //! A move leaves two copies of an archive, and the old one soon lacks changes. So that is told where the new one is.
 
 use crate::{Archive, Error, Location, Result};
 
 const MOVED_TO: &str = "moved-to";
+const REMADE: &str = "remade";
 
 impl Archive {
     /// Where the archive went, if this copy was left behind.
@@ -21,5 +24,19 @@ impl Archive {
     /// This copy is the one in use from now on, wherever it has once pointed.
     pub async fn note_arrival(&self) -> Result<()> {
         self.delete(MOVED_TO).await
+    }
+
+    /// It had lost its marker, and so may have lost any other object, though its newest are there.
+    pub async fn note_remade(&self) -> Result<()> {
+        self.put(REMADE, Default::default()).await
+    }
+
+    /// Whether the cluster has yet to heed that note.
+    pub async fn is_remade(&self) -> Result<bool> {
+        self.has(REMADE).await
+    }
+
+    pub async fn forget_remade(&self) -> Result<()> {
+        self.delete(REMADE).await
     }
 }

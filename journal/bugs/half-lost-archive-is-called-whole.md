@@ -1,0 +1,13 @@
+# An archive that had lost only its older objects was called whole
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** A deletion of the archive was interrupted after it had taken the marker. The operator ran `set-archive`, waited for `archived through W` as the manual says, and gave up the disks. All 20 marked entries of the query log were gone. Other runs lacked blocks, sign-offs or the record's first entries.
+
+**Cause.** A repair began only if the newest piece of some kind was absent, since those go first when an archive is lost or put back. A deletion in order of name takes the oldest first.
+
+**Fix.** If `set-archive` has to make the marker again beside a record, it leaves a note in the archive. A member that starts or has had a problem with the archive looks for that note, and so does whoever would call the archive whole. The first to find it has the cluster compare everything.
+
+**Cost.** `status` makes one more request to the archive, and one more read of the ledger. If `set-archive` is killed between the marker and the note, only `check` finds the damage.
+
+**Test.** `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted`.
