@@ -38,6 +38,15 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A block with over 256 MiB of receipts stopped W](bugs/large-receipts-stop-w.md) | Fixed | | `a_block_with_over_256_mib_of_receipts_is_fetched_in_parts` |
 | [Large blocks after quiet ones ended a replay](bugs/sudden-large-blocks-end-a-replay.md) | Fixed | | `a_batch_that_large_blocks_overfill_gives_its_first_blocks` |
 | [A withheld event was listed only when its range was stored](bugs/gap-waits-for-its-range.md) | Fixed. It still waits for the blocks before it to be fetched | | `a_withheld_event_is_listed_before_the_rest_of_its_range_is_fetched_sealed_or_stored` |
+| [A half-deleted archive was called whole](bugs/half-lost-archive-is-called-whole.md) | Fixed | | `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted` |
+| [The log of a release before 0.5.0 was lost with the archive just after its move](bugs/moved-log-is-lost-with-the-archive.md) | Fixed | | `what_has_been_moved_outlives_an_archive_that_is_lost_at_once` |
+| [That log was called archived before its move](bugs/moved-log-is-lost-with-the-archive.md) | Fixed | | `the_archive_lacks_an_earlier_versions_log_until_that_has_been_moved` |
+| [The log of 0.5.0 had no copies while `status` passed](bugs/upgraded-log-has-no-copies-but-status-passes.md) | Fixed | | `the_stores_have_each_round_of_the_log_of_0_5_0_once_status_passes` |
+| [A restore forgot a file of sign-offs that could be put back](bugs/restore-forgets-a-pack-that-is-put-back.md) | Fixed | | `a_file_of_entries_that_a_restore_has_split_counts_again_if_it_is_put_back` |
+| [An older copy was refused beside a newer backup](bugs/older-copy-is-refused-with-the-latest-backup.md) | Fixed | | `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log` |
+| [ABIs within their limit ended a worker](bugs/abis-within-their-limits-end-nodes.md) | Fixed, with a new limit | | `an_abi_is_refused_if_all_tables_or_bindings_would_take_too_much_memory` |
+| [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
+| [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
 
 ### Backfill, large clusters, and the third test of backups
 
