@@ -100,6 +100,6 @@ pub use staging::{FundsPart, StagedImport};
 pub use stamp::Stamp;
 pub use state::State;
 pub use tokens::{Token, TokenRule, Tokens};
-pub use vitals::{Heartbeat, Vitals};
+pub use vitals::{Heartbeat, RetryBudget, Vitals};
 pub use waiting::{Awaited, Standstills};
 pub use zones::{FailureDomain, are_spread};

@@ -1,6 +1,9 @@
 //! What a node tells the leader about itself, outside the replicated log.
 
+mod retries;
 mod slow_peers;
+
+pub use retries::RetryBudget;
 
 use crate::{Epoch, Incarnation, NodeName, Revision, SourceState, Standstills};
 use corvid::Height;
@@ -33,6 +36,7 @@ pub struct Vitals {
     /// It is given a view at every heartbeat.
     pub standstills: Standstills,
     pub slow_peers: slow_peers::SlowPeers,
+    pub retries: RetryBudget,
 }
 
 #[derive(Debug, Default)]
@@ -50,7 +54,8 @@ struct Current {
 
 impl Vitals {
     pub fn new(node: NodeName) -> Self {
-        Self { node, current: Mutex::default(), standstills: Standstills::default(), slow_peers: Default::default() }
+        let (current, standstills, slow_peers, retries) = Default::default();
+        Self { node, current, standstills, slow_peers, retries }
     }
 
     pub fn node(&self) -> &NodeName {

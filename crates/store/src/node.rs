@@ -3,7 +3,6 @@
 use crate::archived::Archived;
 use crate::blocking;
 use crate::disk::{Disk, Stored, blames_the_disk};
-use crate::hedging::Hedges;
 use crate::load::Meter;
 use crate::pace::Paces;
 use crate::put::Placement;
@@ -76,7 +75,6 @@ impl Config {
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
     let (meter, choice, listed, is_refilled, probing, suspects) = Default::default();
-    let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
     let archived =
         config.archive.clone().map(|archive| Archived::new(archive, ledger.clone(), config.slack).map(Arc::new));
@@ -85,7 +83,6 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
         config,
         ledger,
         peers,
-        read_hedges,
         archived,
         meter,
         paces: Paces::default(),
@@ -195,7 +192,6 @@ pub(crate) struct Local {
     pub config: Config,
     pub ledger: Arc<dyn Ledger>,
     pub peers: Peers,
-    pub read_hedges: Hedges,
     pub archived: Option<Arc<Archived>>,
     pub meter: Meter,
     /// Those of large writes to other stores.

@@ -3,9 +3,10 @@
 use crate::archived::Archived;
 use crate::calls::{READ_BYTES, Read};
 use crate::disk::{Stored, is_short};
+use crate::hedging::{Hedges, Winner};
 use crate::node::Local;
-use crate::threads::is_upkeep;
-use crate::{StoreError, chunks, interface::check_range};
+use crate::threads::{is_background, is_upkeep};
+use crate::{CHUNK_BYTES, StoreError, chunks, interface::check_range};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledger::{ArchiveCopy, File, NodeName};
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 /// The wait before another copy is tried beside one that has not answered, plus a microsecond for every
 /// [`HEDGE_BYTES_PER_MICROSECOND`].
-pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(100);
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
 
 /// How much longer upkeep waits for a file's only store. In a large merge all are busy, and the archive would send it all again.
@@ -24,8 +25,11 @@ const UPKEEP_GRACE: Duration = Duration::from_secs(1);
 /// How long a short read waits for this node's own disk, before it is begun again with other copies at hand.
 const LOCAL_PATIENCE: Duration = Duration::from_millis(80);
 
-/// How long a copy may send nothing, beyond a few times that.
+/// How long a copy may send nothing, beyond a few times that, before it is given up as soon as the retry budget allows.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// The same for a call, whatever the budget.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Pieces of a long read that are asked for at once, to cover the round trip.
 const PIECES_IN_FLIGHT: usize = 4;
@@ -66,17 +70,24 @@ impl Local {
         }
         let transfer = Duration::from_micros((range.end - range.start) / HEDGE_BYTES_PER_MICROSECOND);
         let (sources, limit) = (self.sources(file), LONGEST_WAIT + (HEDGE_AFTER + transfer) * 8);
+        let (budget, pages) = (&self.ledger.vitals().retries, (range.end - range.start).div_ceil(CHUNK_BYTES as u64));
+        let hedges = Hedges { budget, pages, patience: HEDGE_AFTER, usual_time: HEDGE_AFTER + transfer };
         let attempt = |nth: usize| {
             let (source, range) = (&sources[nth], range.clone());
             async move {
                 let read = match source {
                     Source::Store(holder) => {
                         let transfer = Transfer::default();
-                        let read = transfer.progress.unless_stalled(limit, self.read_from(holder, range, &transfer));
+                        // A disk that is only overloaded must not pass for one that has lost the file.
+                        let stalls = async {
+                            transfer.progress.unless_stalled(limit, std::future::pending::<()>()).await;
+                            hedges.pay_for_giving_up(|| self.is_gone(&holder.node)).await;
+                        };
                         tokio::select! {
                             biased;
                             () = self.until_given_up(&holder.node), if file.is_lone => Some(Err("it is down".into())),
-                            read = read => read,
+                            read = self.read_from(holder, range, &transfer) => Some(read),
+                            () = stalls => None,
                         }
                     }
                     // Boxed, since most reads never need its large future.
@@ -86,7 +97,7 @@ impl Local {
                 };
                 let read = read.unwrap_or_else(|| Err("no answer".into()));
                 let name = source.node().map_or("archive", NodeName::as_str);
-                read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{name}: {cause}"))
+                read.map_err(|cause| format!("{name}: {cause}"))
             }
         };
         let attempts = (0..sources.len()).map(attempt).collect();
@@ -96,18 +107,35 @@ impl Local {
             }
             _ => Duration::ZERO,
         };
-        let mut causes = match self.read_hedges.race(attempts, 1, |time| time.saturating_sub(transfer + grace)).await {
-            Ok(mut first) => {
-                let (nth, bytes) = first.remove(0);
-                let overtaken =
-                    sources[..nth].iter().filter_map(Source::node).filter(|earlier| *earlier != self.name());
-                overtaken.for_each(|earlier| self.suspect(earlier));
-                return Ok(bytes);
+        let is_free = |begun: usize| sources[begun - 1].node().is_some_and(|last| self.is_gone(last));
+        let mut causes = match hedges.race(attempts, |time| time.saturating_sub(transfer + grace), is_free).await {
+            Ok(Winner { result, nth, is_prompt, paid, lacked_tokens }) => {
+                let is_archive = sources[nth].node().is_none();
+                if !is_prompt && is_archive {
+                    // It is slow at best, and takes nothing from the disks.
+                    budget.earn(pages, paid);
+                } else if !is_prompt && lacked_tokens && !is_background() {
+                    budget.note_unpaid_read();
+                }
+                for earlier in sources[..nth].iter().filter_map(Source::node).filter(|it| *it != self.name()) {
+                    // One that a slow copy overtakes may be no slower than the rest.
+                    if is_prompt || is_archive {
+                        self.suspect(earlier)
+                    } else {
+                        self.ledger.vitals().slow_peers.doubt(earlier)
+                    }
+                }
+                return Ok(result);
             }
             Err(causes) => causes,
         };
         causes.extend(sources.is_empty().then(|| "every copy is lost".to_owned()));
         Err(StoreError::Unreadable { file: file.id, cause: causes.join("; ") })
+    }
+
+    /// Whether it is free to leave another node.
+    fn is_gone(&self, node: &NodeName) -> bool {
+        node != self.name() && crate::remote::is_gone(&*self.ledger, node)
     }
 
     /// Ends once the ledger lists another node as down, and so has given up its lone files. To wait for one would only keep
@@ -148,7 +176,7 @@ impl Local {
         let _waiting = runtime::Activity::Peer.begin();
         let fetch = |range| async move {
             let read = Read { copy: source.copy, range };
-            let reply = self.peers.transfer(&source.address, &read, &[], transfer, LONGEST_WAIT).await;
+            let reply = self.peers.transfer(&source.address, &read, &[], transfer, CALL_TIMEOUT).await;
             reply.map_err(|error| error.to_string())?
         };
         let length = range.end - range.start;

@@ -1,6 +1,6 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
-use crate::Hedges;
+use crate::hedging::{Hedges, Winner};
 use futures::future::{self, FusedFuture, FutureExt};
 use ledger::{Ledger, Node, NodeName, State, View};
 use net::{CallError, PULSE_INTERVAL, Peers, Pulse};
@@ -21,7 +21,7 @@ const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
 /// A node that is silent for this long has missed a pulse, and is examined.
 const DOUBTFUL: Duration = PULSE_INTERVAL.saturating_add(Duration::from_millis(10));
 
-/// How long look-ups prefer other holders to one whose answer another's has overtaken.
+/// How long look-ups prefer other holders to one that another's prompt answer has overtaken.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 
 /// A scan that takes so long is logged with its node, since whole jobs may be waiting for that one.
@@ -95,7 +95,7 @@ pub struct Remote {
     pub ledger: Arc<dyn Ledger>,
     peers: Peers,
     /// For each [`Patience`].
-    hedges: Arc<[Hedges; 2]>,
+    silences: [Duration; 2],
     /// For each node, one call whose work was begun another way, until the node is heard again.
     overtaken: Arc<Mutex<HashMap<NodeName, Weak<Signs>>>>,
     /// When each node was last at work on a look-up that another holder answered first.
@@ -106,14 +106,7 @@ pub struct Remote {
 impl Remote {
     /// `silences` has one for each [`Patience`].
     pub fn new(ledger: Arc<dyn Ledger>, peers: Peers, silences: [Duration; 2]) -> Self {
-        Self {
-            ledger,
-            peers,
-            hedges: Arc::new(silences.map(Hedges::after)),
-            overtaken: Arc::default(),
-            outrun: Arc::default(),
-            calls: Arc::default(),
-        }
+        Self { ledger, peers, silences, overtaken: Arc::default(), outrun: Arc::default(), calls: Arc::default() }
     }
 
     pub fn here(&self) -> &NodeName {
@@ -140,18 +133,19 @@ impl Remote {
         C: net::Call<Reply = Result<T, E>>,
     {
         match node.filter(|node| node.info.name != *self.here() && !self.is_stalled(&node.info.name, patience)) {
-            Some(node) => self.race(&Attempts::default().and(node), call(), patience, false, otherwise).await,
+            Some(node) => self.race(&Attempts::default().and(node), (call(), 1), patience, false, otherwise).await,
             None => otherwise.await,
         }
     }
 
-    /// Makes the last of `attempts`. `otherwise` starts if that fails, or if all of them are silent.
+    /// Makes the last of `attempts`, which reads so many `pages`. `otherwise` starts if that fails, or if all of them are silent
+    /// and the retry budget allows it.
     ///
     /// If it `may_be_outrun`, since the other way costs no more, that also starts beside a node that is at work and slow.
     pub(crate) async fn race<C, T, E: RemoteError>(
         &self,
         attempts: &Attempts<'_>,
-        call: C,
+        (call, pages): (C, u64),
         patience: Patience,
         may_be_outrun: bool,
         otherwise: impl Future<Output = Result<T, E>>,
@@ -185,18 +179,24 @@ impl Remote {
         let otherwise = async {
             doubt_if_silent();
             is_watched = self.watch(&node.info.name, signs);
-            let is_at_work = || !signs.has_failed.load(Relaxed) && signs.pulse.silence() < STALLED;
-            let result = otherwise.await;
-            if may_be_outrun && is_at_work() {
-                self.outrun.lock().insert(node.info.name.clone(), Instant::now());
-            }
-            Ok(result)
+            Ok(otherwise.await)
         };
         let ways = vec![judged.left_future(), otherwise.right_future()];
-        let hedges = &self.hedges[patience as usize];
+        let (budget, silence) = (&self.ledger.vitals().retries, self.silences[patience as usize]);
         // Work may take twice as long as a silence.
-        let overdue = |time: Duration| time.saturating_sub(hedges.least_silence) * u32::from(may_be_outrun);
-        let first = hedges.race(ways, 1, |time| attempts.silence().unwrap_or_default().max(overdue(time))).await;
+        let hedges = Hedges { budget, pages, patience: silence, usual_time: 2 * silence };
+        let overdue = |time: Duration| time.saturating_sub(silence) * u32::from(may_be_outrun);
+        // Only a doubt leads to the probes that can show it to be gone.
+        let is_free = |_| {
+            doubt_if_silent();
+            is_gone(&*self.ledger, &node.info.name)
+        };
+        let first = hedges.race(ways, |time| attempts.silence().unwrap_or_default().max(overdue(time)), is_free).await;
+        let Winner { result, nth, is_prompt, .. } = first.expect("the other way always ends the race");
+        let is_at_work = || !signs.has_failed.load(Relaxed) && signs.pulse.silence() < STALLED;
+        if may_be_outrun && nth > 0 && is_prompt && is_at_work() {
+            self.outrun.lock().insert(node.info.name.clone(), Instant::now());
+        }
         if matches!(patience, Patience::Scan) && began.elapsed() >= NOTABLY_SLOW {
             let seconds = began.elapsed().as_secs_f32();
             tracing::info!(node = %node.info.name, call = C::NAME, seconds, "a call was slow");
@@ -205,7 +205,7 @@ impl Remote {
             let heard = until_heard(signs.clone()).boxed();
             tokio::spawn(async move { drop(future::select(there, heard).await) });
         }
-        first.expect("the other way always ends the race").remove(0)
+        result
     }
 
     /// Whether this call is now the one by which the node is judged.
@@ -217,7 +217,7 @@ impl Remote {
 
     /// Whether the node has already been silent for as long as a new call would wait, or is too slow for a look-up.
     pub(crate) fn is_stalled(&self, node: &NodeName, patience: Patience) -> bool {
-        let least = STALLED.max(self.hedges[patience as usize].least_silence);
+        let least = STALLED.max(self.silences[patience as usize]);
         let was_outrun = || self.outrun.lock().get(node).is_some_and(|at| at.elapsed() < PASSED_OVER_FOR);
         if matches!(patience, Patience::LookUp) && (self.ledger.vitals().slow_peers.includes(node) || was_outrun()) {
             return true;
@@ -227,8 +227,10 @@ impl Remote {
 
     /// Whether a silent node is listed as down by now. A look-up also gives up one that does not even answer probes.
     pub(crate) fn is_gone(&self, node: &NodeName, patience: Patience) -> bool {
-        let is_slow = matches!(patience, Patience::LookUp) && self.ledger.vitals().slow_peers.includes(node);
-        is_slow || !self.ledger.view().nodes.is_up(node)
+        match patience {
+            Patience::LookUp => is_gone(&*self.ledger, node),
+            Patience::Scan => !self.ledger.view().nodes.is_up(node),
+        }
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.
@@ -245,6 +247,11 @@ impl Remote {
         };
         tokio::time::timeout(if is_starting { Duration::ZERO } else { limit }, caught_up).await.map_err(|_| Behind)
     }
+}
+
+/// Whether `node` is listed as down, or answers no probes. That is never said of most nodes, so it costs nothing to leave it.
+pub(crate) fn is_gone(ledger: &dyn Ledger, node: &NodeName) -> bool {
+    ledger.vitals().slow_peers.includes(node) || !ledger.view().nodes.is_up(node)
 }
 
 async fn ask<C: net::Call>(

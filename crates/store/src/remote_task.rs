@@ -105,7 +105,8 @@ fn on_untried<'a, T: RemoteTask>(
         match holder.and_then(|holder| view.nodes.get(holder)) {
             Some(holder) if holder.info.name == *remote.here() => task.here(items),
             Some(holder) => async move {
-                let (attempts, call) = (attempts.and(holder), task.call(items.clone()));
+                let pages = items.iter().map(|item| task.pages(item).max(1)).sum();
+                let (attempts, call) = (attempts.and(holder), (task.call(items.clone()), pages));
                 let has_other_copy = |item| {
                     let copies = task.file(item).into_iter().flat_map(|(file, _)| &file.copies);
                     let mut stores = copies.filter_map(|copy| view.nodes.get(&copy.node));

@@ -23,7 +23,7 @@ use crate::CHUNK_BYTES;
 use crate::chunks::Sums;
 use crate::disk::Stored;
 use crate::node::Local;
-use crate::{Cache, Hedges, cache};
+use crate::{Cache, cache};
 use archive::{Archive, Error, Packs, Part};
 use bytes::Bytes;
 use corvid::B256;
@@ -68,7 +68,6 @@ pub(crate) struct Archived {
     writer: OnceCell<Packs>,
     /// The same for reads that no question waits for.
     bulk_reader: OnceCell<Packs>,
-    hedges: Hedges,
     stragglers: stragglers::Stragglers,
     window: Arc<window::Window>,
     last_reply: Mutex<Instant>,
@@ -92,7 +91,6 @@ impl Archived {
             archive,
             writer: OnceCell::new(),
             bulk_reader: OnceCell::new(),
-            hedges: Hedges::after(read::HEDGE_AFTER),
             stragglers: stragglers::Stragglers::new(slack),
             window: Arc::default(),
             last_reply: Instant::now().into(),
@@ -176,7 +174,10 @@ impl Archived {
         let create =
             |name, progress| async move { writer.create(&path(folder, name), contents.clone(), progress).await };
         if self.is_bucket() {
-            let pack = self.stragglers.race(name, offset, |name| create(name, Progress::default())).await?;
+            let pack = self
+                .stragglers
+                .race(&self.ledger.vitals().retries, name, offset, |name| create(name, Progress::default()))
+                .await?;
             copies.iter_mut().for_each(|copy| copy.pack = pack);
         } else {
             create(name, progress).await?;

@@ -5,6 +5,7 @@ use super::{Archived, parts, path};
 use crate::CHUNK_BYTES;
 use crate::blocking;
 use crate::chunks::{Sums, covering, pieces};
+use crate::hedging::Hedges;
 use crate::threads::can_wait;
 use archive::{Error, Packs, Part, Result};
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 /// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
 /// It is about the 95th percentile of a bucket's first byte.
-pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(150);
+const HEDGE_AFTER: Duration = Duration::from_millis(150);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 20;
 const ATTEMPTS: usize = 3;
 
@@ -180,12 +181,14 @@ impl Archived {
             false if packs.has_crawled_within(LONG_SILENCE) => Duration::ZERO,
             _ => time.saturating_sub(transfer) / BULK_PATIENCE,
         };
-        let first = self.hedges.race(attempts, 1, silence).await;
+        let (budget, pages) = (&self.ledger.vitals().retries, length.div_ceil(CHUNK_BYTES as u64));
+        let hedges = Hedges { budget, pages, patience: HEDGE_AFTER, usual_time: HEDGE_AFTER + transfer };
+        let first = hedges.race(attempts, silence, |_| false).await;
         if first.is_ok() {
             *self.last_reply.lock() = Instant::now();
             slot.note_reply();
         }
-        first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
+        first.map(|first| first.result).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }
 }
 

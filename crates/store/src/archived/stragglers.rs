@@ -2,9 +2,9 @@
 //!
 //! A bucket shares names among its servers. Without this, uploads pile up at the slowest, which then sets the pace of all.
 
-use crate::Hedges;
+use crate::hedging::Hedges;
 use crate::pace::{Paces, SLOWER};
-use ledger::CopyName;
+use ledger::{CopyName, RetryBudget};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -16,13 +16,13 @@ const ATTEMPT_SHIFT: u32 = 48;
 const ATTEMPTS: u64 = 3;
 
 pub(super) struct Stragglers {
-    hedges: Hedges,
+    least_wait: Duration,
     paces: Paces,
 }
 
 impl Stragglers {
     pub fn new(slack: Duration) -> Self {
-        Self { hedges: Hedges::after(LEAST_WAIT + slack), paces: Paces::default() }
+        Self { least_wait: LEAST_WAIT + slack, paces: Paces::default() }
     }
 
     /// The name under which `upload` succeeded first. The others' packs are never listed, and are collected.
@@ -30,11 +30,12 @@ impl Stragglers {
     /// Only a failure under the first name ends it.
     pub async fn race<F: Future<Output = archive::Result<()>>>(
         &self,
+        budget: &RetryBudget,
         name: CopyName,
         bytes: u64,
         upload: impl Fn(CopyName) -> F,
     ) -> archive::Result<CopyName> {
-        let (began, least, upload) = (Instant::now(), self.hedges.least_silence, &upload);
+        let (began, least, upload) = (Instant::now(), self.least_wait, &upload);
         let attempt = |nth: u64| async move {
             let name = CopyName { seq: name.seq | nth << ATTEMPT_SHIFT, ..name };
             let began = Instant::now();
@@ -47,8 +48,10 @@ impl Stragglers {
             Some(usual) => time.mul_f64(least.div_duration_f64(usual.mul_f64(SLOWER).max(least))),
             None => Duration::ZERO,
         };
-        let first = self.hedges.race((0..ATTEMPTS).map(attempt).collect(), 1, lateness).await;
-        let (name, took) = first.expect("the first attempt always ends the race").remove(0)?;
+        // An upload takes nothing from the disks that questions wait for, so it counts for little.
+        let hedges = Hedges { budget, pages: 1, patience: least, usual_time: least };
+        let first = hedges.race((0..ATTEMPTS).map(attempt).collect(), lateness, |_| false).await;
+        let (name, took) = first.expect("the first attempt always ends the race").result?;
         self.paces.note(bytes, took);
         Ok(name)
     }
@@ -74,7 +77,7 @@ mod tests {
             if succeeds { Ok(()) } else { Err(archive::Error::Unreachable(String::new())) }
         };
         let began = Instant::now();
-        let name = stragglers.race(NAME, mib << 20, upload).await;
+        let name = stragglers.race(&RetryBudget::default(), NAME, mib << 20, upload).await;
         (name.ok().map(|it| it.seq >> ATTEMPT_SHIFT), began.elapsed().as_secs())
     }
 
