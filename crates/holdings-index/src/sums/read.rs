@@ -17,7 +17,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledger::sums::{Member, Number, Piece};
 use ledger::{COPIES, File, State, View};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use store::{Patience, RemoteTask};
 
@@ -70,6 +72,8 @@ struct Reading<'a> {
     sums: &'a Sums,
     extent: Extent,
     focus: &'a Focus,
+    /// The places of the definitions that have a piece which no copy gave.
+    unread: Mutex<BTreeSet<usize>>,
 }
 
 impl RemoteTask for Reading<'_> {
@@ -95,8 +99,14 @@ impl RemoteTask for Reading<'_> {
         Read { items, extent, only: only.clone(), between: *between, counted }
     }
 
+    /// It has tried every copy, so what fails is left out, and the other definitions are not given up with it.
     fn here(&self, items: Vec<Item>) -> BoxFuture<'_, Result<Sections, HoldingsError>> {
-        async move { self.sums.read_here(&self.call(items)).await }.boxed()
+        let leave_out = |nth, error| {
+            tracing::debug!(%error, "stored sums could not be read, so their fund is summed directly");
+            self.unread.lock().insert(nth);
+            Ok(Vec::new())
+        };
+        async move { self.sums.read_here(&self.call(items), leave_out).await }.boxed()
     }
 }
 
@@ -154,21 +164,17 @@ impl Sums {
         wanted.sort_by_key(|(file, _)| file.id);
         let items =
             wanted.chunk_by(|a, b| a.0.id == b.0.id).map(|it| (it[0].0.clone(), it.iter().map(|it| it.1).collect()));
-        let (reading, mut suspects) = (Reading { sums: self, extent, focus }, vec![Vec::new(); definitions.len()]);
-        match store::on_holders(&self.remote, view, &reading, items.collect()).try_concat().boxed().await {
-            Ok(sections) => sections.into_iter().for_each(|((nth, are_suspects), sources, section)| {
-                if are_suspects { &mut suspects[nth] } else { &mut all[nth].excerpts }
-                    .push(Excerpt { section, sources })
-            }),
-            Err(error) => {
-                tracing::debug!(%error, "stored sums could not be read, so their funds are summed directly");
-                return Ok(definitions
-                    .iter()
-                    .map(|_| Stored { lacking: vec![extent.span], ..Stored::default() })
-                    .collect());
-            }
+        let reading = Reading { sums: self, extent, focus, unread: Mutex::default() };
+        let sections = store::on_holders(&self.remote, view, &reading, items.collect()).try_concat().boxed().await?;
+        let (unread, mut suspects) = (reading.unread.into_inner(), vec![Vec::new(); definitions.len()]);
+        for ((nth, are_suspects), sources, section) in sections {
+            if are_suspects { &mut suspects[nth] } else { &mut all[nth].excerpts }.push(Excerpt { section, sources });
         }
-        for ((definition, stored), suspects) in definitions.iter().zip(&mut all).zip(suspects) {
+        for (nth, ((definition, stored), suspects)) in definitions.iter().zip(&mut all).zip(suspects).enumerate() {
+            if unread.contains(&nth) {
+                *stored = Stored { lacking: vec![extent.span], ..Stored::default() };
+                continue;
+            }
             let last = between(extent.span, stored.lacking.iter().copied()).pop();
             if let Some((watch, last)) = focus.watch_of(definition, extent.family).zip(last) {
                 watch.note_stored(definition, suspects, last.end);
@@ -214,10 +220,11 @@ impl Sums {
         Ok(())
     }
 
-    /// From any copy.
+    /// From any copy. A piece that none gives is left to `on_error`, with the place of its definition.
     async fn read_here(
         &self,
         Read { items, extent, only, between, counted }: &Read,
+        on_error: impl Fn(usize, HoldingsError) -> Result<Sections, HoldingsError> + Sync,
     ) -> Result<Sections, HoldingsError> {
         let mut contents = vec![(Content::Postings, only)];
         contents.extend(counted.as_ref().map(|_| (Content::Suspects(0), only)));
@@ -233,13 +240,15 @@ impl Sums {
             Ok(sections)
         };
         let reads = items.iter().flat_map(|(file, pieces)| pieces.iter().map(move |piece| (file, piece)));
-        let reads = reads.map(|(file, piece)| read(file, piece).boxed()).collect_vec();
+        let reads = reads
+            .map(|(file, piece)| read(file, piece).map(|read| read.or_else(|error| on_error(piece.0, error))).boxed())
+            .collect_vec();
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().boxed().await
     }
 
     /// One section of postings for each definition, so that the reply is no larger than it must be.
     pub(super) async fn serve(&self, read: Read) -> Result<Sections, HoldingsError> {
-        let (sections, Read { items, extent, .. }) = (self.read_here(&read).await?, read);
+        let (sections, Read { items, extent, .. }) = (self.read_here(&read, |_, error| Err(error)).await?, read);
         let (suspects, sections): (Sections, Sections) = sections.into_iter().partition(|it| it.0.1);
         let is_summed =
             |(_, span, _): &(Subject, Span, Bytes)| items.iter().flat_map(|it| &it.1).any(|(_, it)| it.1 == *span);

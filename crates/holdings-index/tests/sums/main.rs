@@ -444,10 +444,17 @@ async fn a_lost_file_is_summed_directly_until_it_has_been_built_again() {
     let mut trial = Trial::new(9, Config { cache_bytes: 0, ..small() }, 60).await;
     let funds = trial.import_sizes(&[200, 30]);
     trial.until_idle().await;
-    let (lost, extent, store) = (trial.files()[0], trial.whole(Family::Balances, Detail::Sums), trial.store.clone());
+    let (extent, store) = (trial.whole(Family::Balances, Detail::Sums), trial.store.clone());
     let held = store.gate.write().await;
+    let is_in = |file: &FileId, fund: &Definition| {
+        let sums = &trial.view().sums;
+        sums.files[file].region.spans_of(sums.number_of(fund.key).unwrap()).next().is_some()
+    };
+    let lost = trial.files().into_iter().min_by_key(|file| is_in(file, &funds[1])).unwrap();
     trial.store.memory.lose(lost);
-    assert_eq!(trial.compare(3, &funds, extent).await, [[extent.span]; 2]);
+    // Only the funds that the file has are summed directly.
+    let due = funds.iter().map(|fund| Vec::from_iter(is_in(&lost, fund).then_some(extent.span))).collect_vec();
+    assert_eq!(trial.compare(3, &funds, extent).await, due);
     for copy in trial.view().files.get(lost).unwrap().copies.clone() {
         let copies = vec![(lost, copy.name)];
         trial.ledger.apply(Command::Lose { node: copy.node, incarnation: copy.incarnation, copies }).unwrap();
