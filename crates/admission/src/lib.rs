@@ -21,7 +21,7 @@ pub use fair::{FairSemaphore, Permit};
 pub use job_memory::{JobMemory, WORKER_BYTES};
 pub use meter::{Halt, Meter, Metered, checkpoint};
 pub use tasks::{Task, current_user, outlive, spawn, spawn_on};
-pub use turns::{Arrival, Limits, Paused, Turn, Turns};
+pub use turns::{Arrival, Congestion, Limits, Paused, Turn, Turns};
 
 /// Nothing was done, and the same request may succeed a moment later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,7 +10,10 @@
 //! Where work should be brief, users *overload* the node if they flood it or are part of a crowd that is being refused. They then
 //! get only the turns that are likely to end soon, and next to no queue. Their late turns beyond those are [shed](Turn::shed).
 
+mod congestion;
 mod narrowing;
+
+pub use congestion::Congestion;
 
 use crate::Busy;
 use narrowing::{DEADLINE, Narrowing};
@@ -73,6 +76,7 @@ struct State {
     /// The last few users who were refused, each once, the latest first.
     refused: VecDeque<(String, Instant)>,
     overload: Option<Overload>,
+    congestion: Congestion,
 }
 
 struct Overload {
@@ -237,7 +241,8 @@ impl State {
         let queue = self.queue(user);
         queue.load.ended.add_one();
         if includes.is_some_and(|includes| includes(queue)) {
-            self.overload.iter_mut().for_each(|overload| overload.narrowing.note_end(began, running));
+            let has_queued = self.congestion.are_disks_behind();
+            self.overload.iter_mut().for_each(|overload| overload.narrowing.note_end(began, running, has_queued));
         }
     }
 
@@ -266,6 +271,9 @@ impl State {
         self.refused.push_front((user.into(), Instant::now()));
         self.refused.truncate(limits.crowd);
         let is_crowd = self.refused.len() >= limits.crowd;
+        if limits.is_brief && is_crowd {
+            self.congestion.note_crowd();
+        }
         if limits.is_brief && (is_crowd || self.queue(user).floods) {
             self.note_overload(is_crowd, limits);
         }
@@ -297,6 +305,9 @@ impl State {
 
     /// Whether one more of `user` is refused. One that `has_arrived` is not, for the sake of those that came after it.
     fn refuses(&mut self, user: &str, has_arrived: bool, limits: &Limits) -> bool {
+        if limits.is_brief && self.congestion.is_crowded() {
+            self.note_overload(true, limits);
+        }
         let others = self.active.iter().filter(|(name, queue)| !queue.waiting.is_empty() && *name != user).count();
         let (all_ended, all_refused) = (self.all.ended.count(), self.all.refused.count());
         // Many users can keep a queue standing, though each has little in it. Costly work may wait, unless that is hopeless.
@@ -305,14 +316,15 @@ impl State {
         let is_hopeless = self.is_hopeless(user, others, limits);
         let free_turns = self.all.limit(limits).saturating_sub(self.all.running);
         let overload = self.overload.as_ref().filter(|overload| overload.seen.elapsed() < SOON);
-        let overload = overload.map(|overload| (overload.includes(), overload.free_turns(&self.active)));
+        let overload = overload
+            .map(|overload| (overload.includes(), overload.free_turns(&self.active), overload.narrowing.places()));
         let queue = self.queue(user);
         queue.floods = queue.load.refused.count() > queue.load.ended.count() * FLOOD_REFUSED_PART
             && all_refused > limits.queue as f64;
-        let narrowed = overload.filter(|(includes, _)| includes(queue)).map(|(_, free)| free);
+        let narrowed = overload.filter(|(includes, ..)| includes(queue));
         let &mut Queue { ref load, ref mut waiting, arriving, floods, .. } = queue;
-        let room = if let Some(free) = narrowed {
-            let places = (all_ended * FLOOD_WAITING_PART) as usize;
+        let room = if let Some((_, free, places)) = narrowed {
+            let places = places.min(BURST);
             (free + places).saturating_sub(others).min(free + places.div_ceil(others + 1))
         } else if is_hopeless {
             0
@@ -342,7 +354,12 @@ impl State {
 impl Turns {
     /// A refusal names `what`, in the plural.
     pub fn new(what: &'static str, limits: Limits) -> Self {
-        Self(Arc::new(Shared { what, limits, state: Mutex::default() }))
+        Self::sharing(what, limits, Congestion::default())
+    }
+
+    /// For work that reads from the disks.
+    pub fn sharing(what: &'static str, limits: Limits, congestion: Congestion) -> Self {
+        Self(Arc::new(Shared { what, limits, state: Mutex::new(State { congestion, ..State::default() }) }))
     }
 
     fn too_many(&self) -> Busy {

@@ -5,7 +5,7 @@ use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
 use crate::tables::holders::Holders;
 use crate::threads::{HomeStore, Threads, run_on};
 use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot, distributed};
-use admission::{Account, Budget, Limits, Turns};
+use admission::{Account, Budget, Congestion, Limits, Turns};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
 use datafusion::functions_aggregate::bool_and_or::bool_and_udaf;
@@ -131,6 +131,8 @@ pub(crate) struct Share {
 }
 
 pub struct Engine {
+    /// The node's other questions share it.
+    pub congestion: Congestion,
     pub(crate) config: Config,
     pub(crate) quick: QueryClass,
     pub(crate) wide: QueryClass,
@@ -155,9 +157,11 @@ impl Engine {
     ) -> io::Result<Arc<Self>> {
         sql::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
+        let watched = ledger.clone();
+        let congestion = Congestion::new(move || watched.vitals().retries.are_disks_behind());
         let class = |name, niceness, what, (least, most), (crowd, is_brief), idle_bytes| {
-            let turns =
-                Turns::new(what, Limits { least, most, queue: QUEUE, crowd, patience: config.queue_limit, is_brief });
+            let limits = Limits { least, most, queue: QUEUE, crowd, patience: config.queue_limit, is_brief };
+            let turns = Turns::sharing(what, limits, congestion.clone());
             io::Result::Ok(QueryClass { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
         };
         let (quick, wide) = ((QUICK_QUERIES.0 * threads, QUICK_QUERIES.1 * threads), config.wide_queries);
@@ -175,8 +179,20 @@ impl Engine {
             distributed::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
         let plans = Default::default();
-        let engine =
-            Arc::new(Self { config, quick, wide, ledger, plans, store, holders, scattering, runtime, memory, shares });
+        let engine = Arc::new(Self {
+            congestion,
+            config,
+            quick,
+            wide,
+            ledger,
+            plans,
+            store,
+            holders,
+            scattering,
+            runtime,
+            memory,
+            shares,
+        });
         let serving = engine.clone();
         routes.handle_stream(move |call: RunTask| {
             let share = serving.share(&call.user);

@@ -32,6 +32,10 @@ const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
 /// that the node cannot even refuse slows the refusals, and not the answers. See journal/admission.md.
 const HTTP_NICENESS: i32 = 4;
 
+/// The sockets that such a thread takes up at once. In a flood the rest wait in the kernel, in order, and not in the
+/// runtime's queue, where each finished answer would wait behind them all. See journal/prompt-refusals.md.
+const HTTP_EVENTS_AT_ONCE: usize = 32;
+
 /// docs/deployment.md allows [`WORKER_BYTES`] for each worker core, and so many times one user's share.
 const SHARES_ALLOWED: usize = 4;
 
@@ -92,6 +96,7 @@ impl Run {
         let control = control.thread_name("control").worker_threads(2).enable_all().build()?;
         let mut clients = tokio::runtime::Builder::new_multi_thread();
         clients.thread_name("http").on_thread_start(|| runtime::lower_priority(HTTP_NICENESS));
+        clients.max_io_events_per_tick(HTTP_EVENTS_AT_ONCE);
         let clients = clients.worker_threads(if roles.query { share } else { 1 }).enable_all().build()?;
         let result = runtime::block_on(threads.max(2), serve(config, workers, control.handle(), clients.handle()));
         control.shutdown_background();
@@ -287,11 +292,11 @@ fn start(
         archive,
         store,
         holdings,
+        admission: Admission::new(runtime::cores(), client_descriptors()?, &engine.congestion),
         engine,
         query_log,
         endpoints,
         export_spool: Spool::new(spill_dir),
-        admission: Admission::new(runtime::cores(), client_descriptors()?),
         keys: config.keys.clone(),
         sign_in: Default::default(),
     })

@@ -1,16 +1,19 @@
 //! How many turns those who overload a node may have, so that each still ends soon. See journal/prompt-refusals.md.
 //!
 //! Turns that share too few cores, or too slow a disk, end later the more there are. So each late one leaves fewer, and each
-//! prompt one more. Turns that are late even when fewest run are slow by themselves, and then get as long as they need.
+//! prompt one more. Turns that are late even when fewest run are slow by themselves, unless the disks are behind,
+//! and then get more time.
 
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// What a turn should take on average. Kinds of question share the disks, so a longer time would hold up the costlier kinds.
 const TARGET: Duration = Duration::from_millis(250);
+/// However slow turns are by themselves. Nodes that share a narrow link would otherwise each go on taking more.
+const LONGEST_TARGET: Duration = Duration::from_secs(5);
 /// A turn may take so many times as long as it does when fewest run.
 const STRETCH: f64 = 1.5;
-/// That time is the mean of about so many turns.
+/// A mean is of about so many turns.
 const SAMPLES: u32 = 8;
 /// The part of a miss that one turn corrects.
 const GAIN: f64 = 0.5;
@@ -28,14 +31,22 @@ pub(super) struct Narrowing {
     narrowest_since: Option<Instant>,
     /// The mean time of the turns that ran meanwhile, and their number.
     unloaded: (Duration, u32),
+    /// The mean time of the last few turns.
+    recent: Duration,
 }
 
 impl Narrowing {
     /// Turns have ended at this `rate` a second so far.
     pub fn begin(rate: f64, narrowest: usize) -> Self {
         let (began, narrowest) = (Instant::now(), narrowest as f64);
-        let mut narrowing =
-            Self { began, width: narrowest, narrowest, narrowest_since: None, unloaded: Default::default() };
+        let mut narrowing = Self {
+            began,
+            width: narrowest,
+            narrowest,
+            narrowest_since: None,
+            unloaded: Default::default(),
+            recent: TARGET,
+        };
         narrowing.set_width(rate * TARGET.as_secs_f64());
         narrowing
     }
@@ -44,8 +55,13 @@ impl Narrowing {
         self.width.round() as usize
     }
 
+    /// How many may wait: as many as its turns could end within [`TARGET`], whether or not they are kept busy.
+    pub fn places(&self) -> usize {
+        (self.width * TARGET.div_duration_f64(self.recent)) as usize
+    }
+
     fn target(&self) -> Duration {
-        TARGET.max(self.unloaded.0.mul_f64(STRETCH))
+        self.unloaded.0.mul_f64(STRETCH).clamp(TARGET, LONGEST_TARGET)
     }
 
     pub fn deadline(&self) -> Duration {
@@ -57,13 +73,16 @@ impl Narrowing {
         LONG_DEADLINES * self.deadline()
     }
 
-    /// A turn that `began` then has ended, and leaves so many `running`.
-    pub fn note_end(&mut self, began: Instant, running: usize) {
+    /// A turn that `began` then has ended, and leaves so many `running`. If it `has_queued`, its time says nothing of its cost.
+    pub fn note_end(&mut self, began: Instant, running: usize, has_queued: bool) {
         if began < self.began {
             return;
         }
         let took = began.elapsed().min(self.longest());
-        if self.narrowest_since.is_some_and(|since| since <= began) {
+        self.recent = (self.recent * (SAMPLES - 1) + took) / SAMPLES;
+        if has_queued {
+            self.unloaded = Default::default();
+        } else if self.narrowest_since.is_some_and(|since| since <= began) {
             let (mean, samples) = self.unloaded;
             self.unloaded = ((mean * samples + took) / (samples + 1), (samples + 1).min(SAMPLES));
         }

@@ -233,3 +233,37 @@ async fn a_flood_of_one_user_or_of_many_gets_the_capacity_in_prompt_answers() {
         assert!(prompt >= 2700 && late < 300, "{prompt} prompt answers and {late} late replies for {users} users");
     }
 }
+
+/// One kind alone would never be refused, and the others' load makes each seem slow by itself.
+#[tokio::test(start_paused = true)]
+async fn kinds_and_nodes_that_share_one_disk_all_stay_prompt_in_an_overload() {
+    let disk = Semaphore::new(1);
+    let node = async |nth: u64| {
+        let (congestion, limits) = (Congestion::new(|| true), Limits { least: 16, most: 256, ..LIMITS });
+        sleep(Duration::from_millis(7 * nth)).await;
+        let kind = async |rate| {
+            let turns = Turns::sharing("questions", limits, congestion.clone());
+            let mut all = replies(&turns, 100, (rate, 60), async || compute(&disk, 50).await).await;
+            all.split_off(all.len() / 2)
+        };
+        join_all([10, 10, 2].map(kind)).await.concat()
+    };
+    let settled = join_all((0..6).map(node)).await.concat();
+    assert_eq!(settled.iter().find(|(_, took)| took.as_secs() >= 2), None);
+    assert!(settled.iter().filter(|(answered, _)| *answered).count() >= 540);
+}
+
+/// Clients that ask again together leave the node idle in between, so few turns end though each is quick.
+#[tokio::test(start_paused = true)]
+async fn bursts_that_follow_a_flood_are_soon_answered_again() {
+    let (turns, cores) = (of_a_small_node(), Semaphore::new(2));
+    replies(&turns, 100, (100, 10), async || compute(&cores, 200).await).await;
+    let burst = async || {
+        let one = async |nth: u32| reply(&turns, &nth.to_string(), compute(&cores, 10)).await.0;
+        tokio::join!(join_all((0..100).map(one)), sleep(Duration::from_secs(1))).0
+    };
+    for _ in 0..5 {
+        burst().await;
+    }
+    assert_eq!(burst().await, [true; 100]);
+}

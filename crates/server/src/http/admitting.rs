@@ -10,7 +10,7 @@ use super::reply::{self, PART_BYTES};
 use super::request::{self, Caller};
 use super::{LEDGER_REVISION, body};
 use crate::node::Node;
-use admission::{Account, Arrival, Budget, Busy, Held, Limits, Meter, Turn, Turns};
+use admission::{Account, Arrival, Budget, Busy, Congestion, Held, Limits, Meter, Turn, Turns};
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::{Method, request::Parts};
@@ -79,7 +79,7 @@ enum Kind<'a> {
 
 impl Admission {
     /// One user may have requests open on two thirds of the `connections`.
-    pub fn new(cores: usize, connections: usize) -> Self {
+    pub fn new(cores: usize, connections: usize, congestion: &Congestion) -> Self {
         let (listings, cores) = ((cores / CORES_PER_LISTING).max(2), cores.max(LEAST_CORES));
         let limits = |(least, most), crowd, patience| Limits {
             least: least * cores,
@@ -90,7 +90,9 @@ impl Admission {
             is_brief: false,
         };
         let turns = |what| Turns::new(what, limits(TURNS, CROWD, PATIENCE));
-        let brief = |what| Turns::new(what, Limits { is_brief: true, ..limits(TURNS, CROWD, PATIENCE) });
+        let brief = |what| {
+            Turns::sharing(what, Limits { is_brief: true, ..limits(TURNS, CROWD, PATIENCE) }, congestion.clone())
+        };
         let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
         let (listing, roomy) =
             (|it| Turns::new("requests for lists and the status", it), limits(TURNS, READING_CROWD, PATIENCE));
