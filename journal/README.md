@@ -139,6 +139,8 @@ found it, its cause, the fix and the wrong guesses.
 - [datafusion-56](datafusion-56.md): what the upgrade mended and broke, and each of DataFusion's later fixes tried here
 - [optimiser-rules](optimiser-rules.md): what each optimiser rule gains, and a check of SQL that needs no PostgreSQL
 - [admission](admission.md): turns by measured cost, one memory budget, and stopping work that does not yield
+- [prompt-refusals](prompt-refusals.md): fewer turns in an overload, and why time alone cannot tell a queue from slow work
+- [retry-budget](retry-budget.md): one token bucket for all hedges, and why a prompt one is free
 - [serving-under-load](serving-under-load.md): where a question's time goes, and a short queue for the disk
 - [silent-peers](silent-peers.md): why a restart, a lost zone and silent sources cost so many seconds
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
