@@ -33,4 +33,4 @@ We did not elect a planner, since the elected one could hang too. Plans are safe
 
 ## What is not covered
 
-Uploads, repairs, probes of gaps and the move of the old query log use the shared rule of turns with lines of their own, and their leases exclude nobody. A first run is not raced, since its legs are in its writer's memory. Others read its segments after 10 s, or 90 s if over 16 are left and it does not rest.
+Uploads, repairs, probes of gaps and the move of the old query log use the shared rule of turns with lines of their own, and their leases exclude nobody. A first run is not raced, since its legs are in its writer's memory. After a backfill, an idle worker reads its segments after 10 s. During one they wait for minutes, as a sound writer's may.

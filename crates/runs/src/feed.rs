@@ -112,16 +112,17 @@ impl<I: Index> Upkeep<I> {
 
         let (most, mut mine, mut end) = (SEGMENTS_PER_LOOK * self.config.threads, Reads::new(), None::<Height>);
         for &(family, family_end) in &families {
-            // A node's own batches may wait for more, and must then be written. The last few wait for nothing.
-            let patience = match is_over && due(family, Span::new(0, family_end)).nth(MANY_UNINDEXED).is_none() {
+            // A node's own batches may wait for more, and must then be written. The last ones wait for nothing.
+            let all = || due(family, Span::new(0, family_end));
+            let is_ending = || all().nth(MANY_UNINDEXED).is_none() || all().all(|(owner, ..)| owner != self.here());
+            let patience = match is_over && is_ending() {
                 true => self.config.short_patience(),
                 false => self.config.longest_wait + self.config.patience.max(LONGEST_REST),
             };
             let is_mine = |&(owner, _, span): &(&NodeName, _, Span)| {
                 let stall = feed.stalls.of(&(family, owner.clone()), now);
                 let is_awaited = I::runs(view, family).is_given_up(span);
-                let patience =
-                    if is_awaited || (is_over && line.rests(owner)) { self.config.short_patience() } else { patience };
+                let patience = if is_awaited { self.config.short_patience() } else { patience };
                 line.falls_to(self.here(), owner, span.start, stall, patience) && !self.intake.has(family, span)
             };
             let own = due(family, Span::new(feed.resume, family_end)).filter(is_mine).take(most);

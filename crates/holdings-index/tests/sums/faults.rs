@@ -6,20 +6,20 @@ use ledger::{Lease, Ledger, Task};
 use store::Store;
 
 /// The first node to write a file of sums has `fault` from then on.
-async fn sums_are_built_beside(fault: Fault) -> Trial {
+async fn sums_are_built_beside(fault: Fault) {
     let (mut trial, mut sick) = (Trial::new(30, Config { file_bytes: 4 << 20, ..small() }, 20).await, None);
     let of_lease = move |lease: &Lease| (*sick.get_or_insert(lease.holder.clone()) == lease.holder).then_some(fault);
     *trial.store.fault.lock() = Some(Box::new(of_lease));
     let funds = trial.import_sizes(&[100, 30]);
+    if matches!(fault, Fault::Hang) {
+        trial.until("rested", |view| view.leases.iter().any(|lease| lease.task == Task::Rest)).await;
+    }
     trial.check(&funds, 3).await;
-    trial
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_whose_holder_hangs_is_done_beside_it_and_the_holder_rests() {
-    let trial = sums_are_built_beside(Fault::Hang).await;
-    let has_rested = |view: &ledger::View| view.leases.iter().any(|lease| lease.task == Task::Rest);
-    trial.until("rested", has_rested).await;
+    sums_are_built_beside(Fault::Hang).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

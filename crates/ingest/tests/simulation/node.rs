@@ -74,7 +74,7 @@ impl Node {
         });
         let accounts = accounts::Upkeep::new(
             admission::JobMemory::of_workers(1),
-            crate::index::config(),
+            world.upkeep.lock().clone(),
             node.clone(),
             node.clone(),
         );

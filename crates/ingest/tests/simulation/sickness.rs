@@ -1,7 +1,10 @@
 //! A node that is up, and whose jobs of one kind hang, crawl, fail or panic, holds up nothing for long.
 
+use crate::chain::Canon;
 use crate::decoders::add_abi;
+use crate::dice::Dice;
 use crate::standstills::{HISTORY, PATIENCE, honest, start, world};
+use crate::world::World;
 use crate::{index, on_virtual_time};
 use ledger::runs::RunTask;
 use ledger::{DecoderVersion, Ledger, State, Task};
@@ -97,6 +100,22 @@ fn a_sick_node_holds_up_no_compaction() {
 #[test]
 fn a_sick_node_holds_up_no_first_run() {
     the_rest_goes_on(|task| matches!(task, Task::Accounts(_, RunTask::Build)));
+}
+
+#[test]
+fn idle_workers_soon_index_the_many_segments_that_a_hung_node_has_sealed() {
+    on_virtual_time(async {
+        let (dice, history) = (Dice::new(1), 8 * HISTORY);
+        let world = World::start(dice.clone(), Canon::new(&dice, history + 30, 0));
+        *world.upkeep.lock() = accounts::UpkeepConfig { computes_in_place: true, ..accounts::upkeep_config(1) };
+        let nodes = start(&world, &[honest(&world)]);
+        let is_first_run = |task: &Task| matches!(task, Task::Accounts(_, RunTask::Build));
+        *nodes[0].sickness.lock() = Some(Sickness::new(Symptom::Hangs, is_first_run));
+        world.until("certified", 5 * PATIENCE, |state| state.log.watermark_end() == history).await;
+        sleep(PATIENCE / 40).await;
+        assert!(runs::holes::<accounts::Upkeep>(&world.state()) > 2 * runs::schedule::MANY_UNINDEXED as u64);
+        world.until("indexed", PATIENCE / 4, |state| runs::holes::<accounts::Upkeep>(state) == 0).await;
+    });
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub struct World {
     /// The milliseconds that a batch of backfill takes to seal.
     pub sealing: Mutex<std::ops::Range<u64>>,
     pub changed: Notify,
+    /// That of the nodes which start from now on.
+    pub upkeep: Mutex<accounts::UpkeepConfig>,
     state: Mutex<View>,
     /// No other world in this process has the same.
     number: u64,
@@ -47,6 +49,7 @@ impl World {
             loss: AtomicU64::new(0),
             sealing: Mutex::new(0..3000),
             changed: Notify::new(),
+            upkeep: Mutex::new(index::config()),
             state: Mutex::default(),
             number: WORLDS.fetch_add(1, Ordering::Relaxed),
             last_id: AtomicU64::new(0),
