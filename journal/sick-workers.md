@@ -33,4 +33,6 @@ We did not elect a planner, since the elected one could hang too. Plans are safe
 
 ## What is not covered
 
+A lease on a job is still kept by heartbeats. It only keeps nobody else from the job any more.
+
 Uploads, repairs, probes of gaps and the move of the old query log use the shared rule of turns with lines of their own, and their leases exclude nobody. A first run is not raced, since its legs are in its writer's memory. After a backfill, an idle worker reads its segments after 10 s. During one they wait for minutes, as a sound writer's may.
