@@ -7,7 +7,7 @@
 **Cause.** After 10 s of refusals the client gave an error, and dropped the results so far.
 
 **Fix.** A caller that has something to lose waits for three minutes, and backfill for ten at its only endpoint. A cache of single receipts would have kept only those, and not the blocks of a batch or the window that was being sealed.
-The script now has W after 54 s, with 1,574 receipts served for the chain's 1,566.
+The script now has W after 54 s, with 1,574 receipts served for the chain's 1,566. A second run took 50 s, with 2,702.
 
 **Cost.** If an endpoint begins to refuse everything in the middle of a fetch, ingest turns to another after 30 s, where it took 10 s. At the only endpoint, backfill lists no gap for ten minutes, while `status` names the outage as before.
 

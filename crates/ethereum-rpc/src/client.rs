@@ -17,8 +17,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Behind a limit, a poll is one call in so many, unless that would take longer than this.
-const CALLS_FOR_A_POLL: u32 = 40;
+/// Behind a limit, which polls could use up.
 const LONGEST_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How geth, reth, Erigon, Nethermind, Besu and anvil say that a contract failed.
@@ -153,7 +152,7 @@ impl Client {
     /// How often to ask it for news. A provider charges for each call.
     pub fn poll_interval(&self) -> Duration {
         let usual = Duration::from_millis(if self.is_local() { 100 } else { 1000 });
-        (self.shared.dispatcher.pace.lock().spacing() * CALLS_FOR_A_POLL).clamp(usual, LONGEST_POLL_INTERVAL)
+        usual.mul_f64(1.0 + self.shared.dispatcher.pace.lock().strain()).min(LONGEST_POLL_INTERVAL)
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &'static str, params: Value) -> Result<Option<T>, Error> {

@@ -38,6 +38,9 @@ const CATCH_UP: Duration = Duration::from_millis(20);
 /// How much later each waiting request tries than the one before it. None waits for another, which may have been put aside.
 const STAGGER: Duration = Duration::from_millis(1);
 
+/// The time after which a lull counts half for the strain.
+const STRAIN_HALF_LIFE: Duration = Duration::from_secs(30);
+
 /// Answers that are this close in time are remembered as one.
 const GRAIN: Duration = Duration::from_millis(20);
 
@@ -94,6 +97,8 @@ pub struct Pace {
     lull: Option<Lull>,
     /// What the last lull suggests. It counts once a refused request is answered, since one may be refused at any rate.
     suggested: Option<Rate>,
+    /// See [`Pace::strain`]. This was it at that time.
+    strain: (f64, Instant),
     /// When the request was sent that ended the last lull.
     reopened: Instant,
     /// The calls that were answered in the last [`MOST_PERIOD`], oldest first.
@@ -113,6 +118,7 @@ impl Pace {
             rate: None,
             lull: None,
             suggested: None,
+            strain: (0.0, now),
             reopened: now,
             answers: VecDeque::new(),
             last_answer: None,
@@ -130,6 +136,11 @@ impl Pace {
 
     pub fn held_until(&self) -> Instant {
         self.held_until
+    }
+
+    /// About how many lulls the limit has lately caused.
+    pub fn strain(&self) -> f64 {
+        self.strain.0 * (-self.strain.1.elapsed().div_duration_f64(STRAIN_HALF_LIFE)).exp2()
     }
 
     /// The time between two calls.
@@ -222,7 +233,9 @@ impl Pace {
 
     /// Notes that a request which had been refused was answered as it was, so that the refusal was for the rate.
     pub fn confirm_limit(&mut self) {
-        self.rate = self.suggested.take().or(self.rate);
+        if let Some(rate) = self.suggested.take() {
+            (self.rate, self.strain) = (Some(rate), (self.strain() + 1.0, Instant::now()));
+        }
     }
 
     /// Notes that some calls of a request were refused.

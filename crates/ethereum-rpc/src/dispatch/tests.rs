@@ -255,9 +255,11 @@ async fn calls_are_fast_again_soon_after_a_limit_is_lifted() {
     let (gateway, dispatcher) = (calls_a_minute(5), Dispatcher::new());
     gateway.borrow_mut().limit.period = SECOND;
     dispatcher.run(&mut Limited(&gateway, &dispatcher), 100, BULK).await.unwrap();
-    assert!(dispatcher.pace.lock().spacing() > SECOND / 20);
+    assert!(dispatcher.pace.lock().spacing() > SECOND / 20 && dispatcher.pace.lock().strain() > 4.0);
     gateway.borrow_mut().limit.quota = 1 << 20;
     timeout(10 * SECOND, dispatcher.run(&mut Limited(&gateway, &dispatcher), 6400, BULK)).await.unwrap().unwrap();
+    sleep(240 * SECOND).await;
+    assert!(dispatcher.pace.lock().strain() < 0.1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,6 +61,30 @@ fn behind_a_rate_limit_each_range_stays_with_its_first_holder() {
 }
 
 #[test]
+fn known_issue_ranges_change_hands_while_a_minutes_quota_is_spent() {
+    on_virtual_time(async {
+        let (world, served, began) = (world(0), Arc::new(Mutex::new(0)), Instant::now());
+        let counter = served.clone();
+        let in_quota = move |frame| {
+            let counter = counter.clone();
+            async move {
+                if matches!(&frame, Ok(Frame::Block(block)) if block.header.height < HISTORY) {
+                    while *counter.lock() >= 150 * (1 + began.elapsed().as_secs() / 60) {
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                    *counter.lock() += 1;
+                }
+                frame
+            }
+        };
+        start(&world, &[Proxy::new(honest(&world), move |_, reply| reply.then(in_quota.clone()).boxed())]);
+        let leases = leases_until(&world, HISTORY, 30 * PATIENCE, is_range).await;
+        let end = |task: &Task| if let Task::Range(span) = task { span.end } else { unreachable!() };
+        assert!(leases.len() > BTreeSet::from_iter(leases.values().map(end)).len(), "{leases:?}");
+    });
+}
+
+#[test]
 fn a_worker_that_has_lost_its_range_fetches_no_further_than_the_next_checkpoint() {
     on_virtual_time(async {
         let world = world(0);
