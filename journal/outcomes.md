@@ -34,7 +34,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Idle PostgreSQL connections ended a node](bugs/idle-postgres-connections-end-a-node.md) | Fixed | | `a_long_message_is_charged_from_its_first_bytes_and_leaves_nothing_behind` |
 | [One analyst's uploads shut others' files out](bugs/one-users-uploads-shut-others-files-out.md) | Fixed | | `one_users_files_leave_room_for_anothers` |
 | [A limit on the rate left most of it unused](bugs/refusals-waste-most-of-the-rate.md), and K254 | Fixed for 261 of 288 kinds of limit. The rest count by the second, and get 26 to 79% | [pacing-an-endpoint](pacing-an-endpoint.md) | `most_of_a_quota_for_each_second_or_minute_becomes_useful_calls`, `known_issue_a_seconds_quota_that_refuses_whole_batches_is_used_in_part` |
-| [A long quota had a large block begun again and again](bugs/long-quota-window-starves-w.md) | Fixed | | `a_quota_that_outlasts_the_patience_costs_nothing_that_was_fetched` |
+| [A long quota had a large block begun again and again](bugs/long-quota-window-starves-w.md) | Fixed in the client. A lease that moves while the quota is spent still loses its blocks | | `a_quota_that_outlasts_the_patience_costs_nothing_that_was_fetched`, `known_issue_ranges_change_hands_while_a_minutes_quota_is_spent` |
 | [A head that was slightly behind was taken for a fork](bugs/balanced-endpoint-starves-the-tip.md) | Fixed | | `a_head_that_is_slightly_behind_costs_only_a_few_headers` |
 | [One block with slow receipts stopped W](bugs/slow-receipts-stop-w.md) | Fixed | | `prompt_replies_do_not_take_back_the_time_that_slow_receipts_need` |
 | [A block with over 256 MiB of receipts stopped W](bugs/large-receipts-stop-w.md) | Fixed | | `a_block_with_over_256_mib_of_receipts_is_fetched_in_parts` |
