@@ -178,11 +178,18 @@ impl Cluster {
             let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
             let idle = locator::Config::default();
             let locator = Locator::start(idle, ledger.clone(), disk.clone(), peers.clone(), &mut routes);
-            // It reads in the background, and keeps small runs whole. So it has no part in a disk's counts and stalls.
-            let (files, own) = (disk.files.clone(), locator.clone());
-            let start =
-                || accounts::Reader::start(Default::default(), ledger.clone(), files, own, peers.clone(), &mut routes);
-            config.accounts = has_accounts.then(start);
+            // It reads by itself, which other tests would count.
+            let mut start = || {
+                accounts::Reader::start(
+                    Default::default(),
+                    ledger.clone(),
+                    disk.clone(),
+                    locator.clone(),
+                    peers.clone(),
+                    &mut routes,
+                )
+            };
+            config.accounts = has_accounts.then(&mut start);
             config.locator = Some(locator);
             let engine = Engine::start(config, ledger, disk.clone(), peers, &mut routes).unwrap();
             nodes.push(Node { engine, disk, server: routes.serve(listener, &credentials).unwrap() });
@@ -234,7 +241,11 @@ impl Cluster {
             accounts::Upkeep::start(config.clone(), ledger.clone(), cluster.store.clone());
         }
         let mut view = cluster.ledger.view();
-        while view.accounts.of(accounts::Family::Balances).uncovered(Span::new(0, W + 1)).next().is_some() {
+        // A node keeps small runs whole, and would have to read a later one after its disk has stalled. `backlog` leaves
+        // out the segments that await compaction, and small merges.
+        while view.accounts.of(accounts::Family::Balances).uncovered(Span::new(0, W + 1)).next().is_some()
+            || !accounts::is_merged(&view)
+        {
             view = cluster.ledger.view_after(view.revision).await;
         }
         cluster

@@ -90,12 +90,8 @@ async fn a_join_with_a_funds_wallets_reads_only_their_pages() {
 async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
     let cluster = Cluster::located(|_| ()).await;
     let holders = &cluster.nodes[1..];
-    let sql = |wallet: &str| {
-        let word = wallet.parse::<Address>().unwrap().into_word();
-        format!("select count(*) from events where topic1 = '{word}' or topic2 = '{word}'")
-    };
-    let expected = Cluster::new().await.rows(&sql(BOB)).await;
-    cluster.rows(&sql(ALICE)).await;
+    let sql = |wallet| format!("select count(*) from transfers where sender = '{wallet}' or recipient = '{wallet}'");
+    let expected = cluster.rows(&sql(ALICE)).await;
     assert!(holders.iter().any(|node| node.disk.reads.load(SeqCst) > 0));
     let _stalled = (holders[0].disk.stall.write().await, holders[1].disk.stall.write().await);
     assert_eq!((cluster.rows(&sql(BOB)).await, segments_read(&cluster, &sql(BOB)).await), (expected, 2));
@@ -106,7 +102,8 @@ async fn a_located_page_is_searched_by_its_holder_or_else_fetched() {
     let mut cluster = Cluster::located(|_| ()).await;
     let sql = format!("select *, block_time from transfers where sender = '{ALICE}' order by block desc limit 9");
     let expected = Cluster::new().await.rows(&sql).await;
-    // The node that is asked can read no page.
+    // Planning it leaves the index's small run in a cache. From then on the node that is asked can read nothing.
+    segments_read(&cluster, &sql).await;
     let stalled = cluster.nodes[0].disk.stall.write().await;
     assert_eq!(cluster.rows(&sql).await, expected);
     drop(stalled);
