@@ -35,6 +35,9 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// What look-ups may take beyond their share, if they have taken less before. It is enough for a page of movements.
 const BURST_BYTES: u64 = 16 << 20;
 
+/// While other lanes wait, the window is only as wide as their delay allows. Look-ups may then fill it so many times.
+const BURST_WIDTHS: u64 = 4;
+
 /// The other lanes hold no look-up back once their own requests have stood still for so long.
 const STALLED: Duration = Duration::from_secs(1);
 
@@ -184,9 +187,10 @@ impl State {
         let has_room = |bytes: u64| (bytes as f64) < self.width;
         let mut others = self.queues.iter().skip(1).filter_map(|queue| queue.last_begun);
         let are_others_stuck = !has_room(all - look_ups) && others.all(|begun| begun.elapsed() >= STALLED);
+        let widths = if self.queues.iter().skip(1).all(|queue| queue.waiting.is_empty()) { 1 } else { BURST_WIDTHS };
         let competes = |&lane: &Lane| {
             let Queue { waiting, under_way, .. } = &self.queues[lane as usize];
-            let is_free = if lane == Lane::LookUp { has_room(look_ups) } else { !are_others_stuck };
+            let is_free = if lane == Lane::LookUp { has_room(look_ups / widths) } else { !are_others_stuck };
             is_free && !waiting.is_empty() && under_way.requests < MOST_REQUESTS
         };
         let next = Lane::ALL.into_iter().filter(competes).min_by_key(|&lane| self.queues[lane as usize].paid);
