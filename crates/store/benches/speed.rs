@@ -3,7 +3,7 @@
 //! Under `taskset -c 0,1` the stores share two threads, as the parts of a small node do.
 
 #[path = "../tests/store/cluster.rs"]
-#[expect(dead_code, reason = "it is the tests' fixture")]
+#[expect(dead_code, clippy::disallowed_methods, reason = "it is the tests' fixture")]
 mod cluster;
 
 use cluster::{Cluster, noise};

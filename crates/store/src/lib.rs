@@ -6,6 +6,8 @@
 //! `strays` and `refill`, `repair` and `scrub`. None gives a copy up without asking `last_copies`.
 //! All that concerns the archive's copies is in `archived`.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod archived;
 mod cache;
 mod calls;
@@ -14,6 +16,7 @@ mod checksums;
 mod chunks;
 mod collect;
 mod complaints;
+#[expect(clippy::disallowed_methods, reason = "it has threads for that")]
 mod disk;
 mod hedging;
 mod interface;
@@ -28,6 +31,7 @@ mod publish;
 mod put;
 mod ranges;
 mod read;
+#[expect(clippy::disallowed_methods, reason = "it runs on the collector's thread")]
 mod refill;
 mod remote;
 mod remote_task;

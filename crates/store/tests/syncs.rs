@@ -3,6 +3,8 @@
 //!
 //! It needs `strace`: `cargo test --test syncs -- --ignored`.
 
+#![allow(clippy::disallowed_methods)]
+
 #[path = "store/cluster.rs"]
 #[expect(dead_code, reason = "it is the other tests' fixture")]
 mod cluster;

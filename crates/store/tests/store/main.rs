@@ -1,5 +1,7 @@
 //! The store, with real sockets and disks.
 
+#![allow(clippy::disallowed_methods)]
+
 mod archived;
 mod cluster;
 mod collection;
