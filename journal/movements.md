@@ -92,4 +92,6 @@ Runs that 0.6.0 wrote have the parties, and are all that an upgraded cluster has
 
 The price is that a hole in the index by account is now scanned whole, where the locator once narrowed it. `check` takes a page that has either that key or all its parties.
 
-A test that stalls the asking node's disk then hung in one of three runs. That node keeps small runs whole, so the likely cause is a merge that replaced the one in its cache. This was not confirmed. The index no longer reads through the disks that those tests stall.
+A test that stalls the asking node's disk then hung in one of three runs. That node keeps small runs whole, so we blamed a merge that replaced the one in its cache, and kept the index out of the stalls.
+That guess was wrong: with merges waited for, 6 of 36 runs still hung, in the node's first read of the first run. The fixture had waited for `backlog`, which leaves out segments that await compaction, so the run could come after the cache was warmed.
+Its stall hangs a node's whole store, where a real one turns to other copies. The fixture now waits for the run, and the tests are as they were.
