@@ -42,7 +42,7 @@ That did nothing at 11B events, and was removed with its model. The model had no
 
 ## One window
 
-We then measured first. Six nodes with 30M events in small segments were restored from MinIO. A proxy stood for four machines, each of which has a quarter of the packs and sends in the order asked.
+We then measured first. Six nodes with 30M events in small segments were restored from MinIO. A proxy stood for four machines, each of which has a quarter of the packs and sends in the order asked. Compaction of those segments ran beside every load.
 
 | One question, with nothing on the stores | Requests | MB | In a row |
 |---|---|---|---|
@@ -72,7 +72,7 @@ Now all reads share [one window](../docs/internals/archived-files.md#reads) of b
 
 The last four rows are from before look-ups could fill the window four times. Until then a page of movements timed out even at one question a second.
 
-**The row in bold is the price.** Questions that need over a third of a full bucket now lose to the refill, which alone can end that. A first run of ours gave questions more by accident, and the independent test shows where that leads.
+**The row in bold is the price.** Questions that need over a third of a full bucket now lose to the refill, which alone can end that. The old windows gave questions more, and the independent test shows where that leads.
 
 | What we tried or weighed | Verdict |
 |---|---|
