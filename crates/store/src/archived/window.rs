@@ -35,11 +35,12 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// What look-ups may take beyond their share, if they have taken less before. It is enough for a page of movements.
 const BURST_BYTES: u64 = 16 << 20;
 
-/// While other lanes wait, the window is only as wide as their delay allows. Look-ups may then fill it so many times.
+/// While other lanes wait, the window is only as wide as their delay allows. Look-ups that are well within their
+/// share may then fill it so many times. Any others would slow those lanes' requests until they seemed to stand still.
 const BURST_WIDTHS: u64 = 4;
 
 /// The other lanes hold no look-up back once their own requests have stood still for so long.
-const STALLED: Duration = Duration::from_secs(1);
+const STALLED: Duration = Duration::from_secs(2);
 
 /// Who waits for a read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -187,7 +188,9 @@ impl State {
         let has_room = |bytes: u64| (bytes as f64) < self.width;
         let mut others = self.queues.iter().skip(1).filter_map(|queue| queue.last_begun);
         let are_others_stuck = !has_room(all - look_ups) && others.all(|begun| begun.elapsed() >= STALLED);
-        let widths = if self.queues.iter().skip(1).all(|queue| queue.waiting.is_empty()) { 1 } else { BURST_WIDTHS };
+        let is_within_share = self.queues[Lane::LookUp as usize].paid + BURST_BYTES / 2 < self.clock;
+        let do_others_wait = self.queues.iter().skip(1).any(|queue| !queue.waiting.is_empty());
+        let widths = if is_within_share && do_others_wait { BURST_WIDTHS } else { 1 };
         let competes = |&lane: &Lane| {
             let Queue { waiting, under_way, .. } = &self.queues[lane as usize];
             let is_free = if lane == Lane::LookUp { has_room(look_ups / widths) } else { !are_others_stuck };
