@@ -1,6 +1,6 @@
 //! Ranged reads from the archive, checked against the ledger's hash like those from a disk.
 
-use super::window::{Lane, Slot};
+use super::window::{Lane, REQUEST_BYTES, Slot};
 use super::{Archived, parts, path};
 use crate::CHUNK_BYTES;
 use crate::blocking;
@@ -54,7 +54,8 @@ impl Reader {
 impl Archived {
     /// It runs as a task, so that a caller who pauses it keeps no turn from others. Dropping it ends the task.
     pub async fn read(self: &Arc<Self>, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
-        let lane = if can_wait() { Lane::Scan } else { Lane::LookUp };
+        // Jobs read whole segments, on whichever thread.
+        let lane = if can_wait() || range.end - range.start > *REQUEST_BYTES.end() { Lane::Scan } else { Lane::LookUp };
         let reader = Reader { lane, task: task::try_id() };
         let (this, file, mut task) = (self.clone(), file.clone(), JoinSet::new());
         task.spawn(async move { this.read_range(&file, copy, range, reader).await });

@@ -47,7 +47,7 @@ const STALLED: Duration = Duration::from_secs(2);
 pub(super) enum Lane {
     /// Whatever a question waits for, but for its scans.
     LookUp,
-    /// A scan or a job.
+    /// A scan, a job, or a very long read.
     Scan,
     /// Scrubbing and reading back.
     Upkeep,
