@@ -39,7 +39,7 @@ found it, its cause, the fix and the wrong guesses.
 - [relay-tickets](relay-tickets.md): why no ring of mirrors can wait for each other
 - [mirrors-go-by-progress](mirrors-go-by-progress.md): one rule of pace for relays and members, and the runs of crowds
 - [restart-under-load](restart-under-load.md): overlapping the steps of a founding, and a first snapshot that each member makes itself
-- [restore-at-size](restore-at-size.md): an overlapped roll call that was taken back, and a refill that gives way to questions
+- [restore-at-size](restore-at-size.md): an overlapped roll call that was taken back, what a question fetches from a bucket, and one window for questions, scans and the refill
 
 ## The archive
 

@@ -11,6 +11,12 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [K265: the refill after a restore starved questions](bugs/refill-starves-questions.md) | Fixed on one machine, and not run at 11B events. Open for questions that need over a third of the bucket | [restore-at-size](restore-at-size.md#one-window) | `a_look_up_at_the_bucket_does_not_wait_for_the_small_reads_of_a_scan` |
+| [A hung disk stopped its whole node](bugs/hung-disk-stops-its-node.md) | Fixed. Reads from a disk cost more CPU | | `a_read_on_the_callers_thread_asks_nothing_of_the_device` |
+| K277: the index was kept out of tests of stalled disks | Put back. The hang was the fixture's | [movements](movements.md) | `a_located_page_is_searched_by_its_holder_or_else_fetched` |
+| [A node that was cut from the bucket held up all sign-offs](bugs/cut-node-blocks-all-sign-offs.md) | Fixed | | `a_node_that_cannot_reach_the_archive_keeps_the_lease_from_nobody` |
+| [Copies from every node swamped one slow store](bugs/copies-swamp-a-slow-store.md) | Fixed. Not run with many nodes | | `copies_that_can_wait_go_to_a_store_only_when_it_has_time_for_them` |
+| [Small attachments overran a small cache](bugs/attachments-overrun-a-small-cache.md) | Fixed | | `files_of_the_registers_pass_over_a_store_whose_cache_they_would_overrun` |
 | [K259: overload was met with silence](bugs/overload-is-met-with-silence.md) | Fixed on slow disks. Open for a flood that takes all the CPU, which only `harness overload` shows | [prompt-refusals](prompt-refusals.md) | `at_five_and_ten_times_the_capacity_each_reply_comes_within_two_seconds_and_all_is_soon_normal_again` |
 | [Slow reads bought hedges and scans without limit](bugs/slowness-bought-more-work.md) | Fixed | [retry-budget](retry-budget.md) | `at_ten_times_the_capacity_nearly_nothing_is_done_twice` |
 | [A slow node keeps its job of sums](bugs/slow-node-keeps-its-sums.md) | Fixed for every kind of job. Not run again at 11B events | [sick-workers](sick-workers.md) | `a_job_whose_holder_hangs_is_done_beside_it_and_the_holder_rests` |
@@ -67,7 +73,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [K248: restarted members worked on an outdated state](bugs/members-work-on-an-outdated-state.md) | Fixed | [restart-under-load](restart-under-load.md) | `a_member_shows_nothing_of_its_disk_until_it_has_caught_up` |
 | [K250: a start waited 20 s for a member that hung again](bugs/start-waits-for-a-member-that-hangs-again.md) | Fixed | [restart-under-load](restart-under-load.md) | `a_member_that_stood_still_before_is_not_awaited_for_longer_when_it_hangs_again` |
 | [Each node called every other for the query log](bugs/query-log-calls-every-node.md) | Fixed | [restart-under-load](restart-under-load.md#the-connections) | `a_late_archive_does_not_make_a_writer_call_every_node` |
-| [The refill after a restore starved questions](bugs/refill-starves-questions.md) | Open. A fix works in a model, and not at 11B events | [restore-at-size](restore-at-size.md) | `a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy` |
 | [The tip's legs could have a whole run of history refused](bugs/the-tips-legs-in-a-run-of-history.md) | Fixed | [Lone runs](lone-runs.md) | `the_tips_legs_do_not_wait_in_a_run_of_history` |
 | [The search for wallets below zero never let a large cluster fall idle](bugs/suspects-look-back-through-hot-wallets.md) | Fixed | [Design](suspects.md) | `a_job_does_not_look_back_through_a_very_busy_wallet_and_questions_still_judge_it` |
 | [The locator's last merge waited 70 s after a large backfill](bugs/locator-yielded-to-the-tip.md) | Fixed | [Phases](backfill-phases.md) | `many_workers_merge_without_waiting_for_the_index_by_account` |
@@ -246,13 +251,9 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
-| A node that is cut from the bucket holds up all sign-offs | Open | | None |
 | [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
 | A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
-| A hung disk stops its whole node | Open | | None |
-| Small attachments overrun a small cache | Open | | None |
-| K265: a restore of 11 billion events serves badly for minutes | Open | | None |
 
 ## Against 0.6.0
 

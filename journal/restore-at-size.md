@@ -68,9 +68,9 @@ Now all reads share [one window](../docs/internals/archived-files.md#reads) of b
 | 20 MB/s and a refill, 1 question a second: listed on the stores after a minute | 90 MB | 558 MB |
 | There, the slowest 1% of small reads in each 15 s | 1.2 to 4.3 s | 0.5 to 1.0 s |
 | The same with 4 questions a second, which is about half of the bucket: unanswered from 30 to 60 s | 5 of 112 | **10 of 109** |
-| An independent test's 60 questions a second on 16 MB/s: answered within 2 s, once the link had carried the archive twice | 9 and 18% | 93% |
+| An independent test's 60 questions a second on 16 MB/s: answered within 2 s, once the link had carried the archive twice | 9 and 18% | 100% |
 
-The last four rows are from before look-ups could fill the window four times. Until then a page of movements timed out even at one question a second.
+The three rows about 20 MB/s are from before look-ups could fill the window four times. Until then a page of movements timed out there even at one question a second. Only the last row has the last change below.
 
 **The row in bold is the price.** Questions that need over a third of a full bucket now lose to the refill, which alone can end that. The old windows gave questions more, and the independent test shows where that leads.
 
@@ -78,6 +78,7 @@ The last four rows are from before look-ups could fill the window four times. Un
 |---|---|
 | Every long read in the scans' lane | Each node reads the table of emitters in files of 2 MiB before its first answer. Wallets got `not_ready` for 45 s |
 | Four large files at once, however narrow the window | Nothing was listed for 30 s. A further file now begins only when the lane has no queue |
+| Letting any look-ups fill the window four times, and calling the refill stuck after 1 s | The independent test gave 87 and 91%, and 93% before the first of these. By reading, their many connections slowed the refill's two until it seemed stuck. Now they must be within their share, and it has 2 s |
 | Strict priority for look-ups | Not built. More of them than the link carries would starve the refill for good |
 | Keeping the chunks that questions fetch as partial copies | Not built. They are 64 KiB of files of tens of MB, and every reader of a copy would have to know about holes. The refill takes the files that are read most first |
 | Forgetting the quickest reply after a minute | Not built. Each node would then take the others' queue for distance, and add its own |
