@@ -34,6 +34,18 @@ It now holds what the turns could end in that time.
 
 **The price is in the first column.** A long queue lets questions share reads, and favours cheap ones. The flood now gets fewer answers, and gets them in time.
 
+With all of it, two runs on a debug build gave these. Each phase lasted 30 s, and a flood is judged from its tenth second on. Repeated answers were compared with each other, and not with an oracle.
+
+| Load | Answered within 2 s, of the capacity | Replies after 2 s | 5 s later |
+|---|---|---|---|
+| 80% | None failed, with 1.13 and 0.90 times the reads of a question at rest | | |
+| Five times | 101%; 128% | 0.3% in both, of up to 6.6 s | All answered within 1 s |
+| Ten times | 95%; 131% | 0.2% in both, of up to 5.4 s | The same |
+
+No late reply was a refusal, and nine in ten were pages of movements. In a flood's first 10 s, 7 to 11% of the replies were late, by up to 7 s in all.
+
+A third run at 80% lasted 60 s, and **missed**. Its answers took 20 reads where the capacity assumed 15, so the disk was full. Nobody was refused, and 8 of 242 pages got no reply in 15 s.
+
 | Not built | Why |
 |---|---|
 | A deadline in every call, which each queue checks | Dropping a question already ends its calls and takes its reads out of the disk's queue. A holder cannot know how long a question should take, and with few turns its queue is short |
@@ -58,6 +70,7 @@ With a third of a core for each node, one round of 4,000 connections takes 0.6 s
 ## What is left
 
 - A page of movements needs many reads in turn, so on that disk half of those that are answered take over 2 s.
+- Just at the capacity nobody is refused, so nothing is narrowed, and the few pages of movements can wait behind all other reads.
 - An overload shows only once turns and queue are full, so the replies of its first seconds are late.
 - A node without a store does not learn that the disks are behind, and no node learns it of the bucket. There, the target can rise to 5 s.
 - A running look-up in SQL is not shed.
