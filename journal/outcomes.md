@@ -11,6 +11,8 @@ Where a row here is about a bug that also has one further down, this one is the 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
+| [Members that were starved of CPU deposed their leader](bugs/starved-members-depose-their-leader.md) | Fixed on three nodes. The scenario of 408 has not run again | | `members_that_are_all_starved_of_cpu_wait_longer_for_their_leader` |
+| [K249: with very slow syncs, no change was acknowledged](bugs/slow-syncs-everywhere-stop-reads.md) | Fixed | | `a_stream_of_requests_is_committed_although_each_sync_outlasts_a_calls_timeout` |
 | [K265: the refill after a restore starved questions](bugs/refill-starves-questions.md) | Fixed on one machine, and not run at 11B events. Open for questions that need over a third of the bucket | [restore-at-size](restore-at-size.md#one-window) | `a_look_up_at_the_bucket_does_not_wait_for_the_small_reads_of_a_scan` |
 | [A hung disk stopped its whole node](bugs/hung-disk-stops-its-node.md) | Fixed. Reads from a disk cost more CPU | | `a_read_on_the_callers_thread_asks_nothing_of_the_device` |
 | K277: the index was kept out of tests of stalled disks | Put back. The hang was the fixture's | [movements](movements.md) | `a_located_page_is_searched_by_its_holder_or_else_fetched` |
@@ -251,7 +253,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A sheet of prices could name another month](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [Three tests failed when the fixes first ran together](bugs/tests-that-the-fixes-outran.md) | Mended | | |
 | [A user whose first request was late lost the connection to another's flood](bugs/late-first-request-loses-its-connection.md) | Fixed by reading. The failure was not repeated | | `a_connection_whose_request_begins_as_it_is_evicted_stays` |
-| [K249: very slow syncs may stop commits](bugs/slow-syncs-everywhere-stop-reads.md) | Open | | None |
 | A full share leaves a down store's part of the query log with one copy | Open | | `known_issue_a_full_share_leaves_a_down_stores_part_with_one_copy` |
 | A refusal that no disk took dies with its node | Open | | `known_issue_a_refusal_that_no_disk_took_dies_with_its_node` |
 

@@ -17,5 +17,12 @@ With the first cause alone mended, 74 of 900 questions got no answer. With all t
 
 **Left.** An answer can wait for two syncs of the query log, and rarely for more. So syncs of 2 s on every disk still fail a question now and then, and longer ones fail more. Some rounds still leave their entries in the spools.
 
-**Tests.** `a_disk_is_slow_after_three_long_writes_and_not_after_one_however_long` covers the report. The three causes have none in CI. One was written, with syncs of 2.8 s under a stream of requests.
-It took over two minutes, and in one of two runs no write was acknowledged within the test's limit, so it was taken out. We did not find out why: syncs of that length may still stop commits.
+**Longer syncs.** A test with syncs of 2.8 s under a stream of requests once got no write acknowledged, and was taken out unexplained. Commits had not stopped. A change needs three in a row (its own, a cut, and that it is recorded), and
+each may just miss a sync. That outlasted the 11 s for which its sender waited. On three processes with syncs of 3 s, W went on and all 964 reads of it were answered, but 6 of 8 new users got 503 for a change that waited to be recorded.
+
+Now the leader times its commits and tells every node, and a request waits for six of those more. Our first measure was the time between commits, and it helped nothing: the voters' syncs end at different moments, so
+that is often near zero. An entry is timed from the log to the state instead. All 5 new users then got their answers, after 19 to 21 s each. The leader also waits for a vote, entries or a snapshot for as long as the voter shows that it is at work, since one whose disk hangs now says so.
+
+**Cost.** A leader that commits nothing confirms reads for the time of one usual commit longer, and a dispute that nobody has recognised can wait so much longer too.
+
+**Tests.** `a_disk_is_slow_after_three_long_writes_and_not_after_one_however_long` covers the report. `a_stream_of_requests_is_committed_although_each_sync_outlasts_a_calls_timeout` is back, with syncs of 3.8 s, so that every change outlasts the old limit.

@@ -49,6 +49,11 @@ impl Consensus {
         self.local.leader.current().map(|lead| lead.info.name)
     }
 
+    /// The term of the newest leader that this node has heard of.
+    pub fn term(&self) -> Option<u64> {
+        self.local.leader.newest().map(|lead| lead.ballot.term)
+    }
+
     /// Asks another voter to lead, if this node does.
     pub async fn give_up_leading(&self) {
         let Some(raft) = self.local.member().and_then(|member| member.raft.get().cloned()) else { return };

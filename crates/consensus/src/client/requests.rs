@@ -24,9 +24,9 @@ pub const MAX_COMMAND_BYTES: usize = 64 << 20;
 /// A request is waited for while it is on its way, but only so many times over, or repeats would keep it alive for good.
 const AWAITED_COPIES: usize = 3;
 
-/// A request may also wait for so many of the ledger's usual commits. A change takes three, each of which may just miss one,
-/// and may come just after a cut.
-const AWAITED_COMMITS: u32 = 10;
+/// A request may also wait for so many of the ledger's usual commits. A change takes three, and two more if it comes just
+/// after a cut.
+const AWAITED_COMMITS: u32 = 6;
 
 static EMPTY: LazyLock<View> = LazyLock::new(View::default);
 

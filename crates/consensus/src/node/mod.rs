@@ -4,6 +4,7 @@ pub mod dispute;
 pub mod finder;
 pub mod incoming;
 pub mod lag;
+mod lateness;
 pub mod one_archive;
 pub mod owner;
 pub mod relays;
@@ -110,6 +111,7 @@ pub struct LocalMember {
     pub abstains_until: Mutex<Option<Instant>>,
     /// While it leads: whether a write of the record has failed, and none has succeeded since.
     pub fails_to_record: AtomicBool,
+    lateness: Mutex<lateness::Lateness>,
     /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
     contact: Mutex<(Instant, bool)>,
 }
@@ -155,6 +157,7 @@ impl LocalMember {
             doubts: Mutex::default(),
             abstains_until: Mutex::default(),
             fails_to_record: AtomicBool::default(),
+            lateness: Mutex::default(),
             contact: Mutex::new((Instant::now(), false)),
         }
     }
@@ -191,6 +194,14 @@ impl LocalMember {
     pub fn is_in_touch(&self) -> bool {
         let (at, has_heard) = *self.contact.lock();
         has_heard && at.elapsed() < CONTACT_TIMEOUT
+    }
+
+    /// Whether it may stand for election, once Raft's own timer has run out.
+    pub fn may_campaign(&self) -> bool {
+        let (at, has_heard) = *self.contact.lock();
+        let may_be_starved = has_heard && at.elapsed() < self.slack();
+        // Raft's election timeout is fixed. On slow disks each campaign would otherwise cut the last one short.
+        !(may_be_starved || self.log.awaits_election() || *self.abstains_until.lock() > Some(Instant::now()))
     }
 
     /// Whether it should have heard from a leader by now, and has not.

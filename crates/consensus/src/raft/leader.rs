@@ -147,6 +147,7 @@ impl LocalNode {
                 Some(never) = watching => match never {},
                 changed = until_changed(raft, &lead, member.generation) => if let Err(fatal) = changed { return fatal },
                 () = self.lead(member, raft, ballot), if is_mine => {}
+                never = self.hand_over_without_intake(member, raft), if is_mine => match never {},
                 never = self.keep_recording(member, raft), if is_mine => match never {},
             }
         }
@@ -190,16 +191,16 @@ impl LocalNode {
             }
             // Raft notes no answers for an only voter, which is not current while it applies a large entry.
             let is_alone = metrics.membership_config.voter_ids().eq([member.id]);
-            if is_current || is_alone || unanswered < HEARTBEAT_INTERVAL {
+            if is_current || is_alone || unanswered < HEARTBEAT_INTERVAL + member.slack() {
                 member.note_contact();
-            } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
+            } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER + member.slack() {
                 tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");
                 resign(raft, member.id).await;
             }
             let (commands, change) = {
                 let mut leading = member.leader_state.lock();
                 let Some(leading) = leading.as_mut() else { return };
-                if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
+                if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics, member.slack()) {
                     awake_since = Instant::now();
                     changes.spawn(hand_over(
                         raft.clone(),
@@ -232,7 +233,7 @@ impl LocalNode {
         let mut leading = member.leader_state.lock();
         let Some(leading) = leading.as_mut() else { return false };
         let next = metrics.last_applied.map_or(0, |id| id.index + 1);
-        if leading.progress.note_applied(next, metrics.last_log_index >= Some(next), Instant::now()) {
+        if leading.progress.note_applied(next, metrics.last_log_index, Instant::now()) {
             self.missed_turns.store(0, Ordering::Relaxed);
         }
         let is_in_vain = leading.sends_in_vain(metrics);
@@ -256,7 +257,7 @@ impl LocalMember {
 impl LeaderState {
     /// Whether a quorum answers its heartbeats, and its entries reach none, as when only short packets pass.
     fn sends_in_vain(&mut self, metrics: &Metrics) -> bool {
-        let answers = |id: &MemberId| membership::silence(metrics, id) < DEAF_AFTER;
+        let answers = |id: &MemberId| membership::answers(metrics, id);
         self.progress.excuse(|id| !answers(id));
         is_quorum(metrics, answers) && !is_quorum(metrics, |id| answers(id) && !self.progress.is_out_of_reach(id))
     }
@@ -265,16 +266,17 @@ impl LeaderState {
         self.heard.get(name).map_or(DEAF_AFTER + self.began.elapsed(), Instant::elapsed)
     }
 
-    fn hears_a_quorum(&self, metrics: &Metrics) -> bool {
+    fn hears_a_quorum(&self, metrics: &Metrics, slack: Duration) -> bool {
         let membership = metrics.membership_config.membership();
         let is_heard = |id: &MemberId| {
-            *id == metrics.id || membership.get_node(id).is_some_and(|info| self.unheard(&info.name) < DEAF_AFTER)
+            *id == metrics.id
+                || membership.get_node(id).is_some_and(|info| self.unheard(&info.name) < DEAF_AFTER + slack)
         };
         is_quorum(metrics, is_heard)
     }
 }
 
-fn is_quorum(metrics: &Metrics, counts: impl Fn(&MemberId) -> bool) -> bool {
+pub fn is_quorum(metrics: &Metrics, counts: impl Fn(&MemberId) -> bool) -> bool {
     let configs = metrics.membership_config.membership().get_joint_config();
     configs.iter().all(|voters| membership::is_majority(voters, &counts))
 }

@@ -29,9 +29,13 @@ pub fn is_majority(voters: &BTreeSet<MemberId>, counts: impl Fn(&MemberId) -> bo
 }
 
 /// The time since a member last answered the leader that has these `metrics`.
-pub fn silence(metrics: &Metrics, id: &MemberId) -> Duration {
+fn silence(metrics: &Metrics, id: &MemberId) -> Duration {
     let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
     if *id == metrics.id { Duration::ZERO } else { answered.map_or(Duration::MAX, |at| at.into_inner().elapsed()) }
+}
+
+pub fn answers(metrics: &Metrics, id: &MemberId) -> bool {
+    silence(metrics, id) < DEAF_AFTER
 }
 
 /// Whether this member has taken its place for good, at `address`, and any earlier member of its node has left.

@@ -9,38 +9,44 @@ use tokio::time::Instant;
 /// A member is out of reach once the sending of entries to it has failed again and again for this long.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(2);
 
-/// A leader that has committed none of its entries for this long, beside the time of two usual commits, is stuck.
+/// A leader that has committed none of its entries for this long, beside the time of a usual commit, is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Progress {
     /// The index of the first entry that is yet to be applied.
     next: Option<u64>,
-    /// When that was first and last seen in the log.
-    awaited: Option<(Instant, Instant)>,
+    /// Since when the log has had that.
+    awaited: Option<Instant>,
+    /// The index of an entry whose commit is being timed, and when it was the log's last.
+    timed: Option<(u64, Instant)>,
     commits: Pace,
     /// For each member, the first and the last of the failures since it last took entries.
     failures: BTreeMap<MemberId, (Instant, Instant)>,
 }
 
 impl Progress {
-    /// Takes in the `next` index to be applied, and whether the log has that. Tells whether it has moved.
-    pub fn note_applied(&mut self, next: u64, is_in_log: bool, now: Instant) -> bool {
+    /// Takes in the `next` index to be applied, and the log's `last`. Tells whether the first has moved.
+    pub fn note_applied(&mut self, next: u64, last: Option<u64>, now: Instant) -> bool {
         let has_moved = self.next.replace(next).is_some_and(|before| before != next);
-        if has_moved {
-            self.commits.note(self.awaited.take().map_or(Duration::ZERO, |(first, last)| last - first));
+        match self.timed.take_if(|(index, _)| *index < next) {
+            Some((_, since)) => self.commits.note(now - since),
+            None if has_moved && self.timed.is_none() => self.commits.note(Duration::ZERO),
+            None => {}
         }
-        self.awaited = is_in_log.then(|| (self.awaited.map_or(now, |(first, _)| first), now));
+        let waiting = last.filter(|&last| last >= next);
+        self.timed = waiting.map(|last| self.timed.unwrap_or((last, now)));
+        self.awaited = waiting.map(|_| self.awaited.filter(|_| !has_moved).unwrap_or(now));
         has_moved
     }
 
-    /// How long an entry usually waits once it is the next.
+    /// How long an entry usually takes from the log to the state.
     pub fn commit_time(&self) -> Duration {
         self.commits.usual()
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
-        self.awaited.is_some_and(|(first, _)| now - first > STUCK_AFTER + 2 * self.commit_time())
+        self.awaited.is_some_and(|since| now - since > STUCK_AFTER + self.commit_time())
     }
 
     /// Takes in how the sending of entries or of a snapshot has ended.
@@ -73,14 +79,23 @@ mod tests {
         let is_stuck_after = |commits: &[u32], waited: u32| {
             let (mut progress, mut now) = (Progress::default(), Instant::now());
             for (next, &took) in (0..).zip(commits.iter().chain([&waited])) {
-                progress.note_applied(next, true, now);
+                progress.note_applied(next, Some(next), now);
                 now += took * SECOND;
-                progress.note_applied(next, true, now);
             }
             progress.is_stuck(now)
         };
         assert_eq!([9, 11].map(|waited| is_stuck_after(&[0, 60], waited)), [false, true]);
-        assert_eq!([21, 23].map(|waited| is_stuck_after(&[6, 6], waited)), [false, true]);
+        assert_eq!([15, 17].map(|waited| is_stuck_after(&[6, 6], waited)), [false, true]);
+    }
+
+    /// Voters whose syncs end at different moments commit entries at short intervals, each of them late.
+    #[test]
+    fn a_commit_is_timed_from_when_its_entry_was_appended() {
+        let (mut progress, began) = (Progress::default(), Instant::now());
+        (0..20).for_each(|nth| _ = progress.note_applied(nth, Some(nth + 5), began + nth as u32 * SECOND));
+        assert_eq!(progress.commit_time(), 6 * SECOND);
+        (30..33).for_each(|nth| _ = progress.note_applied(nth, Some(nth - 1), began + nth as u32 * SECOND));
+        assert_eq!(progress.commit_time(), Duration::ZERO);
     }
 
     #[test]

@@ -288,7 +288,7 @@ impl Link {
 
     /// For a short message that needs no disk.
     async fn send<M: Message>(&self, message: M) -> Result<M::Reply, Unreachable<Types>> {
-        self.transfer(message, &[], &net::Transfer::default(), BASE_TIMEOUT).await
+        self.transfer(message, &[], &net::Transfer::default(), BASE_TIMEOUT + self.from()?.slack()).await
     }
 
     /// It waits past `patience` for a member that shows that it is at work. Entries that were sent again would have
@@ -299,7 +299,7 @@ impl Link {
         body: &[Bytes],
         patience: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
-        let transfer = net::Transfer::default();
+        let (transfer, patience) = (net::Transfer::default(), patience + self.from()?.slack());
         let mut reply = std::pin::pin!(self.transfer(message, body, &transfer, patience + SYNC_TIMEOUT));
         loop {
             let left = patience.saturating_sub(transfer.pulse.silence());
@@ -347,10 +347,8 @@ impl RaftNetworkV2<Types> for Link {
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        // Raft's election timeout is fixed. On slow disks each campaign would otherwise cut the last one short.
-        let from = self.from()?;
-        if from.log.awaits_election() || *from.abstains_until.lock() > Some(Instant::now()) {
-            return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
+        if !self.from()?.may_campaign() {
+            return Err(Unreachable::new(&std::io::Error::other("it does not stand for election yet")).into());
         }
         Ok(self.send(Poll { request, is_pre_vote: true }).await?)
     }

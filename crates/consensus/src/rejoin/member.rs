@@ -2,7 +2,7 @@
 
 use crate::node::{LocalMember, LocalNode, Phase, Raft};
 use crate::raft::leader::PROBLEM_KEY;
-use crate::raft::{membership, purging::keep_log_short, transport};
+use crate::raft::{intake, membership, purging::keep_log_short, transport};
 use crate::rejoin::founding::{Founded, LONGEST_INTERVAL, SURVEY_INTERVAL, Start};
 use crate::rejoin::survey::{self, Surveyor};
 use crate::rule::Decision;
@@ -42,6 +42,7 @@ const JOINING: &str = "its ledger member is joining";
 impl LocalNode {
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) {
         transport::serve(self, routes);
+        intake::serve(self.clone(), routes);
         survey::serve(self.clone(), routes);
         tokio::spawn(net::supervisor::vital("ledger member", self.clone().supervise(folder)));
     }
@@ -143,6 +144,7 @@ impl LocalNode {
             () = self.until_over(&member) => Ok(()),
             never = self.take_seat(&member, raft, is_founder) => match never {},
             never = drop_trust(self, &member, folder) => match never {},
+            never = member.keep_timing_itself() => match never {},
             never = keep_log_short(&member, raft) => match never {},
             never = self.keep_looking(&member) => match never {},
             fatal = self.follow_leadership(&member, raft) => Err(io::Error::other(fatal)),

@@ -19,9 +19,11 @@ struct Link {
     is_choked: AtomicBool,
     /// Each connection stands still for 2 s after each megabyte.
     has_outages: AtomicBool,
+    /// No long call to the member gets through.
+    loses_long_calls: AtomicBool,
 }
 
-async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &Link) -> io::Result<()> {
+async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &Link, has_calls: bool) -> io::Result<()> {
     let (mut buffer, mut total, mut choked) = (vec![0; 16 << 10], 0, 0);
     while let bytes @ 1.. = from.read(&mut buffer).await? {
         let is_out = link.has_outages.load(Ordering::Relaxed) && (total + bytes) >> 20 > total >> 20;
@@ -33,6 +35,9 @@ async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &Link) -> 
         while choked > 100_000 && link.is_choked.load(Ordering::Relaxed) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+        if has_calls && bytes > 4000 && link.loses_long_calls.load(Ordering::Relaxed) {
+            return std::future::pending().await;
+        }
         to.write_all(&buffer[..bytes]).await?;
     }
     Err(io::ErrorKind::UnexpectedEof.into())
@@ -42,7 +47,7 @@ async fn relay(mut caller: TcpStream, place: String, link: Arc<Link>) -> io::Res
     let mut callee = TcpStream::connect(place).await?;
     caller.set_nodelay(true).and(callee.set_nodelay(true))?;
     let (caller, callee) = (caller.split(), callee.split());
-    tokio::try_join!(trickle(caller.0, callee.1, &link), trickle(callee.0, caller.1, &link)).map(drop)
+    tokio::try_join!(trickle(caller.0, callee.1, &link, true), trickle(callee.0, caller.1, &link, false)).map(drop)
 }
 
 /// Members that are reached only through relays, which end with the runtime.
@@ -158,4 +163,13 @@ fn a_leader_whose_short_messages_alone_arrive_gives_way() {
     cluster.node(leader).block_on(cluster.node(leader).ledger.submit(import_of(10_000))).ok();
     let other = (leader + 1) % 3;
     cluster.assert_holds(other, &[cluster.write(other)]);
+}
+
+#[test]
+fn a_leader_that_gets_only_short_messages_hands_over() {
+    let (cluster, _relays, links) = narrow(3);
+    let leader = cluster.leader();
+    links[leader].loses_long_calls.store(true, Ordering::Relaxed);
+    eventually("another leader", || (cluster.leader() != leader).then_some(()));
+    cluster.write((leader + 1) % 3);
 }

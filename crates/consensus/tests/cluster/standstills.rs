@@ -1,9 +1,10 @@
 //! Members that answer and get nothing done, for which the sound ones must not wait.
 
-use crate::rig::Cluster;
+use crate::rig::{Cluster, eventually};
 use archive::Fault;
 use consensus::rule::{Activity, Decision, Head, Obstacle, Reading, Standing, Survey, names};
 use ledger::{Generation, NodeName};
+use std::{thread::sleep, time::Duration};
 
 const FIRST: Generation = Generation { number: 1, id: 1 };
 
@@ -101,4 +102,29 @@ fn a_standby_founds_a_new_cluster_if_it_alone_has_its_folder() {
         Vec::from_iter((1..=6).filter(|&n| matches!(decision(&members, n - 1), Decision::Found(_))))
     };
     assert_eq!([founders(&[6]), founders(&[1, 6])], [[6], [1]]);
+}
+
+#[test]
+fn members_that_are_all_starved_of_cpu_wait_longer_for_their_leader() {
+    let cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    for n in 0..3 {
+        cluster.node(n).runtime.spawn(async {
+            loop {
+                sleep(Duration::from_millis(600));
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    let terms = || [0, 1, 2].map(|n| cluster.node(n).ledger.term());
+    // It takes them a moment to notice their starvation.
+    eventually("a leader that outlasts its pause", || {
+        sleep(Duration::from_secs(5));
+        let before = terms();
+        for n in 0..3 {
+            cluster.while_paused(n, || sleep(Duration::from_secs(4)));
+            sleep(Duration::from_secs(4));
+        }
+        (terms() == before).then_some(())
+    });
 }

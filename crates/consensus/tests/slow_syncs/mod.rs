@@ -13,7 +13,7 @@ use std::{env, fs, io, sync::Mutex};
 /// No sync of a file's data ends while its folder is listed here.
 pub static HUNG: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
-/// Each sync of a file's data takes two seconds more in these folders.
+/// Each sync of a file's data takes three seconds more in these folders.
 pub static SLOWER: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// `SLOW_SYNC_MS`, or else longer than Raft's election timeout.
@@ -30,7 +30,7 @@ extern "C" fn fsync(file: c_int) -> c_int {
 extern "C" fn fdatasync(file: c_int) -> c_int {
     let (path, result) = (path_of(file).unwrap_or_default(), slowly(c"fdatasync", file));
     if SLOWER.lock().unwrap().iter().any(|folder| path.starts_with(folder)) {
-        std::thread::sleep(Duration::from_secs(2));
+        std::thread::sleep(Duration::from_secs(3));
     }
     while HUNG.lock().unwrap().iter().any(|folder| path.starts_with(folder)) {
         std::thread::sleep(sync_time());
