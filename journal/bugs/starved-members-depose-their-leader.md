@@ -9,6 +9,8 @@
 **Fix.** A member measures how late its own timers are. It adds twenty times the third longest of its last nine delays, up to 10 s, to its calls to other members, to its wait before a campaign, and to the
 silence after which it resigns. It goes only by its own timers, so a leader that alone is starved is replaced as before.
 
+The same trial then had no election, and 3 of 108 reads failed, against 29 of 73. W stood in both, for want of CPU. Each figure is of one run.
+
 **Cost.** On starved machines, a leader that has fallen silent is replaced up to 10 s later.
 
 **Left.** The scenario of 408 nodes has not run again. Nodes are still listed as down after a fixed time, and a question waits a fixed 4 s.
