@@ -61,9 +61,10 @@ A third run at 80% lasted 60 s, and **missed**. Its answers took 20 reads where 
 | Before, release build | 66%; 18% | 82%; 6% | 2.2 and 2.3 s |
 | Narrowed turns, debug build | 33%; 3% | 63%; none | 5.3 and 4.9 s |
 | And 32 sockets at a time, debug build | 116%; 58% | 95%; 43% | 1.3 and 2.7 s |
+| All of it, release build | 83%; 17% | 87%; 43% | 2.6 and 1.1 s |
 
 Narrowing did nothing here, since the time is spent before and after the turn. The connections' thread took up to 1,024 ready sockets at once. Its queue then overflowed into the one that also gets finished answers, and which it serves last.
-It now takes 32, and the rest wait in the kernel in order. That cause was read from the runtime's design, and only the result was measured.
+It now takes 32, and the rest wait in the kernel in order. That cause was read from the runtime's design, and only the result was measured. On release builds the gain is small, and may be noise.
 
 With a third of a core for each node, one round of 4,000 connections takes 0.6 s or more, and answers still take about three times that. We did not find out why.
 
