@@ -81,6 +81,37 @@ Twelve nodes ran `harness backfill` on the dense profile at 24M events, with run
 - **Sums from a merge's finished shards,** without its last. Nothing has then shown that they add up to the inputs.
 - **Merges of more than 1 GiB of one account,** which would leave fewer runs. A worker of three cores has no memory for that.
 
+## Why the waves came late
+
+In [the fourth run](where-the-time-goes.md#the-fourth-run) the first wave began 40 s after W. What follows is from the model, from reading and from one figure, and not from its logs.
+
+That wave had the first 39 million blocks. By the profile's density those are a third of the events, and were stored by about second 70. So blocks of the first 70 s were in the very last merges, although merges take the oldest runs first.
+They must have got their runs at about second 185. That is when [the feed finds a run that its writer lost](bugs/lost-first-run-holds-up-the-waves.md), and the leader was killed at second 70, about when every worker writes its first run.
+
+The model now has a *rough* backfill. Six workers are paused, a machine is destroyed with its lone runs and the legs in its memory, and runs are written after 60 s. A tenth of the jobs wait twice as long, and a hundredth four times.
+Sums cost 190 core-seconds for each GB, going by the fourth run's CPU, and 10 µs for each seek. Its W comes at about 250 s, where the real one came at 208.
+
+**We first blamed stragglers, and were wrong.** With the pause, the destroyed machine and slow jobs, the first wave still began 70 s before W. One lost first run repeats the fault.
+
+| The rule for a wave | That run is made up for at | Summed by the last range | Seconds in all | Runs that a question seeks |
+|---|---|---|---|---|
+| Only large runs | Second 180 | None | 303 to 311 | 8.4 |
+| **Only large runs** | **Second 80** | 20 to 42% | 300 to 307 | 7.5 to 7.7 |
+| A quarter may be in first runs | Second 180 | 37 to 40% | 304 to 310 | 8.4 |
+| The same | Second 80 | 40 to 48% | 305 to 311 | 7.6 |
+
+Each row has five seeds, and its waves took only the first blocks that lacked sums. The real rule also takes a later stretch, which gave one seed of three 15% in the first row.
+**So the model gains only about 5 s from the fix.** Its workers are busy until the end, and its late wave still begins 10 to 25 s before W.
+The real nodes were idle for 17% of the time before W and for 46% after it, so the gain there may be larger. By the real phases it is 35 s at most, since the last wave waits for the last merges in any case.
+
+We built three looser rules for waves, and kept none.
+
+- **Waves that take first runs along,** as in the last two rows. They end no sooner. Without faults they ended up to 9 s later, since they take cores from the last merges.
+- **Up to half in first runs.** That sometimes made a fifth wave. The larger funds then had eight pieces in a row, and 3 to 4 GB of sums were written again.
+- **A last wave straight from the first runs,** 5 s after W. A job over 200 runs is divided by block, which again leaves long rows of pieces. The tail grew from 51 s to as much as 130, with a guess for what joining them costs.
+
+The model now fails if any sums are written twice.
+
 ## What it costs
 
 A fund has a piece for each wave, so four or five where it had one, and a question reads the top of each. That was not timed, and no chain under 2^28 events has a wave.

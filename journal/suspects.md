@@ -52,3 +52,13 @@ That is one run of a debug build on a shared machine. With the crossings in memo
 - A job holds its suspects at about 160 bytes each, which its reservation does not count.
 - A reconciliation of transactions and a restatement gather a fund's sums once more.
 - The sums of 0.7.0 are dropped at the upgrade. Their files also have another format's number, so a reader could only fall back on the direct sum.
+
+## Why a very busy wallet is still read for each question
+
+We looked for a way to spare that read, and built none.
+
+- **An opening balance from the index's saved sums** is the first option above. A hot wallet's take 900 MB, since they are saved for each lane of each run. Its twenty jobs would each read up to that, and so would every job of the tip.
+- **A look back of bounded length** would cover most dips. But a question reads a whole range of tokens once it has over 4,096 suspects' tokens, so a few thousand left over cost as much as all.
+- **The wallet's net change and lowest point in each piece** would settle every suspect without the index. It needs a further section in every piece from block 0 on, about as large as the fund's own sums. That is the one to try.
+
+The closing answers took 21 s before there were suspects, and 28 s with them. So most of their time has another cause.

@@ -24,4 +24,4 @@ pub use read::{Detail, Found, ReadConfig, ReadError, Reader, Visitor, Want, pati
 pub use runs::Config as UpkeepConfig;
 pub use runs::schedule::LARGE_SHARD_BITS;
 pub use token_range::TokenRange;
-pub use upkeep::{Upkeep, backlog, is_merged, roomy_upkeep_config, unindexed_events, upkeep_config};
+pub use upkeep::{Upkeep, awaits_merges, backlog, is_merged, roomy_upkeep_config, unindexed_events, upkeep_config};

@@ -72,6 +72,11 @@ pub fn backlog(view: &State) -> u64 {
     runs::backlog::<Upkeep>(view, &MERGES)
 }
 
+/// See [`runs::schedule::awaits_merges`].
+pub fn awaits_merges(view: &State, family: Family, span: Span, many: usize) -> bool {
+    runs::schedule::awaits_merges::<Upkeep>(view, (family, span), many, &MERGES)
+}
+
 /// See [`runs::is_merged`].
 pub fn is_merged(view: &State) -> bool {
     runs::is_merged::<Upkeep>(view, &MERGES)

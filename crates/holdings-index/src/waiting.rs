@@ -111,7 +111,8 @@ impl Asked {
     /// Whether its job is open, or waits for runs or for their merges, while some worker is at such work.
     fn is_under_way(&self, view: &State) -> bool {
         let runs = view.accounts.of(self.family);
-        let awaits_runs = || runs.by_id.len() > sums::FEW_RUNS || runs.uncovered(self.span).next().is_some();
+        let awaits_merges = || accounts::awaits_merges(view, self.family, self.span, sums::FEW_RUNS);
+        let awaits_runs = || runs.uncovered(self.span).next().is_some() || awaits_merges();
         let is_due = view.sums.number_of(self.key).is_some() && (self.has_job(view) || awaits_runs());
         is_due && view.leases.iter().any(|it| matches!(it.task, Task::Sums(_) | Task::Accounts(..) | Task::Locate(_)))
     }

@@ -29,6 +29,8 @@ struct Feed<Family> {
     old: IngestLog,
     /// The log as it was when `old` was last moved on.
     recent: (IngestLog, Instant),
+    /// The log as this process first saw it, for as long as the same backfill lasts.
+    first: IngestLog,
     last_busy: Instant,
     /// Where to go on, so that segments which cannot be read do not keep the later ones waiting.
     resume: Height,
@@ -44,7 +46,7 @@ impl<I: Index> Upkeep<I> {
         let now = Instant::now();
         let recent = (self.ledger.view().log.clone(), now);
         let (old, stalls, absences) = Default::default();
-        let mut feed = Feed { old, recent, last_busy: now, resume: 0, stalls, absences };
+        let mut feed = Feed { old, first: recent.0.clone(), recent, last_busy: now, resume: 0, stalls, absences };
         loop {
             let (view, started) = (self.ledger.view(), Instant::now());
             let mine = self.look(&mut feed, &view, started);
@@ -88,13 +90,23 @@ impl<I: Index> Upkeep<I> {
             feed.old = std::mem::replace(&mut feed.recent, (view.log.clone(), now)).0;
         }
         feed.absences.observe(view.nodes.iter().filter(|it| !it.health.up).map(|it| (it.info.name.clone(), ())), now);
-        let (workers, old, absences) = (&Vec::from_iter(view.workers()), &feed.old, &feed.absences);
+        if is_over {
+            feed.first = IngestLog::default();
+        }
+        let (workers, old, first, absences) = (&Vec::from_iter(view.workers()), &feed.old, &feed.first, &feed.absences);
         // A sealer that is back soon still has its entries. Once backfill has ended, everything else would wait for it.
         let longest_absence = if is_busy { self.config.patience } else { Duration::ZERO };
+        let sealed = &self.intake.sealed();
         let due = |family, blocks| {
             schedule::unindexed::<I>(view, family, blocks).filter_map(move |(segment, span)| {
                 let is_given_up = I::runs(view, family).is_given_up(span);
                 let sealer = view.files.get(segment.events).and_then(|file| file.copies.first()).map(|it| &it.node);
+                // No other node has its entries, and this one reads it unless it has them. Funds' sums wait for each hole.
+                let is_own = sealed.contains(&(family, segment.events.epoch))
+                    || (is_sealed_here && sealer == Some(self.here()) && is_settled(first, span));
+                if is_own && !awaits_compaction(view, segment) {
+                    return Some((self.here(), segment, span));
+                }
                 let absence = sealer.filter(|it| !view.nodes.is_up(it)).map(|it| absences.of(it, now));
                 let is_unheld = is_over || !I::was_offered(family, segment) || absence >= Some(longest_absence);
                 let is_overdue = || self.config.patience.is_zero() || is_settled(old, span);
@@ -142,9 +154,14 @@ impl<I: Index> Upkeep<I> {
         view: &State,
         segment: &Segment,
         span: Span,
-        families: Vec<I::Family>,
+        mut families: Vec<I::Family>,
     ) -> Result<(), Error> {
         self.until_room().await;
+        // A run may have been written since `view`.
+        families.retain(|&family| I::runs(&self.ledger.view(), family).uncovered(span).next().is_some());
+        if families.is_empty() {
+            return Ok(());
+        }
         let batches = jobs::caught(store::in_background(index.read(view, segment, span, &families))).await??;
         batches.into_iter().for_each(|batch| self.intake.add(batch, None));
         Ok(())

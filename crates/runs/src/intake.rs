@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use ledger::runs::{MergeId, RunTask, is_settled};
 use ledger::{Epoch, Grant, Segment, State, View};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -63,6 +63,8 @@ struct Held<I: Index> {
     is_fed: bool,
     /// The ranges of the present backfill, stored or not, as far as this node has seen it.
     ranges: usize,
+    /// The leases of the ranges that it has sealed in that backfill. No other node has their batches.
+    sealed: BTreeSet<(I::Family, Epoch)>,
 }
 
 type Claim<Family> = (Family, Span, u64);
@@ -108,10 +110,8 @@ struct Ready {
 
 impl<I: Index> Default for Intake<I> {
     fn default() -> Self {
-        Self {
-            held: Mutex::new(Held { waiting: Vec::new(), writing: Vec::new(), is_fed: false, ranges: 0 }),
-            news: Notify::new(),
-        }
+        let (waiting, writing, sealed) = Default::default();
+        Self { held: Mutex::new(Held { waiting, writing, is_fed: false, ranges: 0, sealed }), news: Notify::new() }
     }
 }
 
@@ -141,6 +141,7 @@ impl<I: Index> Held<I> {
                 return false;
             }
             if let Some(offer) = unconfirmed {
+                self.sealed.extend(offer.range.get().map(|&range| (family, range)));
                 let is_stored = offer.is_stored(view, span);
                 if !(is_stored && is_settled(&view.log, span) && batch.is_usable(view)) {
                     let is_at_tip = is_stored && span.end > view.log.frontier && batch.weight() <= tip_room;
@@ -160,6 +161,11 @@ impl<I: Index> Held<I> {
 impl<I: Index> Intake<I> {
     pub fn has(&self, family: I::Family, span: Span) -> bool {
         self.held.lock().claims().any(|(own, claim, _)| own == family && claim.overlaps(span))
+    }
+
+    /// What it does not [have](Self::has) of these ranges was lost here, as when a run could not be written.
+    pub fn sealed(&self) -> BTreeSet<(I::Family, Epoch)> {
+        self.held.lock().sealed.clone()
     }
 
     pub fn set_fed(&self, is_fed: bool) {
@@ -243,6 +249,9 @@ impl<I: Index> Upkeep<I> {
         }
         let stored = ready.values().map(|it| it.batches).max().unwrap_or(0);
         held.ranges = if is_idle { 0 } else { held.ranges.max(stored + view.log.pending.len()) };
+        if !view.is_backfilling() {
+            held.sealed.clear();
+        }
         let is_stuck = writes == 0 && !self.has_room(&held);
         // Each family's last run goes at once, beside a full one that may be under way.
         let most_writes = self.config.runs_at_once + if is_idle { ready.len() + 1 } else { 0 };
@@ -271,12 +280,12 @@ impl<I: Index> Upkeep<I> {
     /// that a merge falls due which larger ones would have spared.
     fn is_full(&self, ready: &Ready, view: &State, ranges: usize) -> bool {
         let Config { run_weight, least_run_weight, merges, .. } = &self.config;
-        let is_due = || match (view.workers().count() as u64) < merges.growth {
+        let is_due = || match merges.has_many_workers(view) {
             // A merge needs `growth` times its largest input. The whole backfill is half a run short of that.
-            true => {
+            false => {
                 view.is_backfilling() && ready.weight * (2 * merges.growth - 1) >= 2 * ready.heaviest * ranges as u64
             }
-            false => schedule::should_taper(view, ready.batches, merges),
+            true => schedule::should_taper(view, ready.batches, merges),
         };
         ready.weight >= *run_weight || (ready.weight >= *least_run_weight && is_due())
     }

@@ -2,7 +2,7 @@
 //!
 //! Those of the index by account are [lone](ledger::File::is_lone). No run stays so: the leftovers are merged in the end.
 
-use crate::schedule::{MergePolicy, owed, unindexed};
+use crate::schedule::{self, MergePolicy, owed, unindexed};
 use crate::{Index, Spans};
 use corvid::Span;
 use ledger::State;
@@ -24,8 +24,7 @@ pub fn is_interim<I: Index>(
         let unindexed = unindexed::<I>(view, family, Span::new(0, view.log.frontier));
         view.log.pending.len() + unindexed.take(needed).count() >= needed
     };
-    // If each worker writes one, those are enough for a merge.
-    let is_among_many = view.workers().count() as u64 >= policy.growth && cover[0].start < view.log.history_end;
+    let is_among_many = policy.has_many_workers(view) && cover[0].start < view.log.history_end;
     let is_awaited = || I::runs(view, family).merge_over(cover[0]).is_some();
     let may_be_lone = I::task(family, RunTask::Build).allows_lone_files();
     owner_bits(view) > 0 && ((may_be_lone && (is_among_many || is_awaited())) || is_followed())
@@ -40,9 +39,7 @@ pub fn leftovers<I: Index>(view: &State, family: I::Family, policy: &MergePolicy
     if view.is_backfilling() || owed::<I>(view, family, end.min(view.log.history_end)).next().is_some() {
         return None;
     }
-    let shape_of = |inputs: &[&Run<I::Checksum>]| {
-        I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
-    };
+    let shape_of = |inputs: &[&Run<I::Checksum>]| schedule::shape_of::<I>(view, inputs, policy);
     let count = Vec::from_iter(1..=lone.len()).partition_point(|&count| shape_of(&lone[..count]).is_some()).max(1);
     Some((lone[..count].iter().map(|run| run.shards[0]).collect(), shape_of(&lone[..count]).unwrap_or(first.shape)))
 }

@@ -48,7 +48,7 @@ impl<I: Index> jobs::Planner for Planner<'_, I> {
             self.calm_since.extend((!is_busy).then_some((family, calm_since)));
             let is_urgent = schedule::is_urgent::<I>(view, family, &config.merges);
             // Many workers have cores to spare at the end of a backfill.
-            let are_few = (view.workers().count() as u64) < config.merges.growth;
+            let are_few = !config.merges.has_many_workers(view);
             let yields = !is_urgent && are_few && view.leases.iter().any(|lease| I::yields_to(&lease.task));
             if yields && now - calm_since < QUIET_PERIODS_FOR_OTHERS * config.quiet {
                 self.last_yield = now;

@@ -32,8 +32,16 @@ pub struct MergePolicy {
     pub large_entries: u64,
     /// A large merge makes a run at least this many times as large as each input.
     pub growth: u64,
-    /// With so many runs a look-up is slow. They are then merged without a rest, and large ones like small.
+    /// With so many runs that are not [full](is_full), a look-up is needlessly slow. They are then merged without a rest, and large
+    /// ones like small.
     pub urgent_runs: usize,
+}
+
+impl MergePolicy {
+    /// Whether a first run from each worker is enough for a merge.
+    pub fn has_many_workers(&self, view: &State) -> bool {
+        view.workers().count() as u64 >= self.growth
+    }
 }
 
 /// Whether backfill has work for this node, begun or not.
@@ -46,8 +54,8 @@ pub fn may_seal(view: &State, node: &NodeName) -> bool {
 ///
 /// That is only for so many workers that their runs will be merged anyway. The small ones would otherwise stay.
 pub fn should_taper(view: &State, segments: usize, policy: &MergePolicy) -> bool {
-    let workers = view.workers().count();
-    workers as u64 >= policy.growth && has_fresh_ranges(view) && view.log.pending.len() <= segments * workers
+    let share = || view.log.pending.len().div_ceil(view.workers().count());
+    policy.has_many_workers(view) && has_fresh_ranges(view) && share() <= segments
 }
 
 fn has_fresh_ranges(view: &State) -> bool {
@@ -79,24 +87,60 @@ pub fn awaits_compaction(view: &State, segment: &Segment) -> bool {
 ///
 /// The tip's small runs are being merged all the time, and do not count. Any merge of a lone run does.
 pub fn backlog<I: Index>(view: &State, policy: &MergePolicy) -> u64 {
-    let shards = I::families(view).into_iter().map(|(family, _)| {
-        let runs = I::runs(view, family);
-        let is_large = |inputs: &[RunId]| {
-            inputs.iter().map(|id| runs.by_id[id].checksum.entries()).sum::<u64>() > policy.large_entries
-                || inputs.iter().any(|id| view.is_lone(&runs.by_id[id]))
-        };
-        let begun = runs.merges.values().map(|merge| (merge.inputs.to_vec(), merge.shape, merge.shards.len()));
-        let merges = begun.chain(next_merge::<I>(view, family, 0, policy).map(|(inputs, shape)| (inputs, shape, 0)));
-        let large = merges.filter(|(inputs, shape, _)| shape.shard_bits > owner_bits(view) || is_large(inputs));
-        large.map(|(_, shape, done)| u64::from(shape.shards()) - done as u64).sum::<u64>()
-    });
+    let shards = I::families(view).into_iter().map(|(family, _)| owed_shards::<I>(view, family, policy));
     holes::<I>(view) + shards.sum::<u64>()
 }
 
-/// Whether its merges take no rest and yield to nothing: its runs are many, or some have a single copy until then.
+fn owed_shards<I: Index>(view: &State, family: I::Family, policy: &MergePolicy) -> u64 {
+    let runs = I::runs(view, family);
+    let is_large = |inputs: &[RunId]| {
+        inputs.iter().map(|id| runs.by_id[id].checksum.entries()).sum::<u64>() > policy.large_entries
+            || inputs.iter().any(|id| view.is_lone(&runs.by_id[id]))
+    };
+    let begun = runs.merges.values().map(|merge| (merge.inputs.to_vec(), merge.shape, merge.shards.len()));
+    let merges = begun.chain(next_merge::<I>(view, family, 0, policy).map(|(inputs, shape)| (inputs, shape, 0)));
+    let large = merges.filter(|(inputs, shape, _)| shape.shard_bits > owner_bits(view) || is_large(inputs));
+    large.map(|(_, shape, done)| u64::from(shape.shards()) - done as u64).sum()
+}
+
+/// Whether `span` is in over so `many` runs that are not full, while its own family has a [`backlog`].
+pub fn awaits_merges<I: Index>(
+    view: &State,
+    (family, span): (I::Family, Span),
+    many: usize,
+    policy: &MergePolicy,
+) -> bool {
+    let read = I::runs(view, family).by_id.values().filter(|run| !run.cover_in(span).is_empty());
+    let has_holes = || owed::<I>(view, family, span.end).next().is_some();
+    can_merge::<I>(view, read, many + 1, policy) && (has_holes() || owed_shards::<I>(view, family, policy) > 0)
+}
+
+/// Whether no run could hold a merge of a few like it. A long history is mostly in such runs, however many those are.
+fn is_full<I: Index>(view: &State, run: &Run<I::Checksum>, policy: &MergePolicy) -> bool {
+    run.shape.shard_bits >= LARGE_SHARD_BITS && shape_of::<I>(view, &[run; GROWTH as usize], policy).is_none()
+}
+
+/// Whether so many of `runs` are not full. It costs by a run's shards to tell, so the smallest go by their largest.
+fn can_merge<'a, I: Index>(
+    view: &State,
+    runs: impl Iterator<Item = &'a Arc<Run<I::Checksum>>>,
+    count: usize,
+    policy: &MergePolicy,
+) -> bool {
+    let mut runs = Vec::from_iter(runs);
+    runs.sort_by_key(|run| run.checksum.entries());
+    runs.get(count.saturating_sub(1)).is_some_and(|run| !is_full::<I>(view, run, policy))
+}
+
+/// That of a merge of `inputs`, if one run can hold them.
+pub(crate) fn shape_of<I: Index>(view: &State, inputs: &[&Run<I::Checksum>], policy: &MergePolicy) -> Option<Shape> {
+    I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
+}
+
+/// Whether its merges take no rest and yield to nothing: many runs could be merged, or some have a single copy until then.
 pub fn is_urgent<I: Index>(view: &State, family: I::Family, policy: &MergePolicy) -> bool {
     let runs = &I::runs(view, family).by_id;
-    runs.len() >= policy.urgent_runs || runs.values().any(|run| view.is_lone(run))
+    can_merge::<I>(view, runs.values(), policy.urgent_runs, policy) || runs.values().any(|run| view.is_lone(run))
 }
 
 /// Whether no merge is due or begun, however small.
@@ -188,13 +232,12 @@ fn worthwhile_merge<I: Index>(
     let merging = all.merging();
     let free = all.by_id.iter().filter(|(id, _)| !merging.contains(id));
     let mut runs: Vec<&Run<I::Checksum>> = free.map(|(_, run)| &**run).collect();
-    let shape_of = |inputs: &[&Run<I::Checksum>]| {
-        I::merged_shape(view, inputs, inputs.iter().map(|run| run.shape.shard_bits).max()?, policy)
-    };
-    runs.retain(|&run| run.shape.shard_bits < LARGE_SHARD_BITS || shape_of(&[run; GROWTH as usize]).is_some());
+    let shape_of = |inputs: &[&Run<I::Checksum>]| shape_of::<I>(view, inputs, policy);
+    runs.retain(|run| !is_full::<I>(view, run, policy));
     runs.sort_by_key(|run| run.checksum.entries());
     let entries = Vec::from_iter(runs.iter().map(|run| run.checksum.entries()));
-    let counts = worth_merging(&entries, policy);
+    let fits = |count| shape_of(&runs[..count]).is_some();
+    let counts = worth_merging(&entries, policy, fits);
     let worth = &runs[..*counts.last()?];
 
     // One node writes a merge's busiest shard, in a time that grows with the merge. So the last ones of a backfill are smaller:
@@ -206,7 +249,7 @@ fn worthwhile_merge<I: Index>(
         entries_of(worth.iter().copied()) >= to_come && is_half_full()
     };
     let least = if least > 0 && has_fresh_ranges(view) && is_last_call() { 0 } else { least };
-    let count = share(&entries, &counts, least, policy, |count| shape_of(&runs[..count]).is_some())?;
+    let count = share(&entries, &counts, least, policy, fits)?;
     let inputs = oldest(worth, count, policy, |inputs| shape_of(inputs).is_some());
     let is_readable = inputs.iter().flat_map(|run| &run.shards).all(|&file| view.file_loss(file).is_none());
     is_readable.then_some((inputs.iter().map(|run| run.shards[0]).collect(), shape_of(&inputs)?))
@@ -260,7 +303,7 @@ fn oldest<'a, C: Summed>(
 }
 
 /// Each number of the first runs that is worth merging, in order. `entries` has their sizes, from the smallest.
-fn worth_merging(entries: &[u64], policy: &MergePolicy) -> Vec<usize> {
+fn worth_merging(entries: &[u64], policy: &MergePolicy, fits: impl Fn(usize) -> bool) -> Vec<usize> {
     let growing = |large_growth| {
         let mut total = 0;
         (1..=MOST_INPUTS).zip(entries).map(move |(count, entries)| {
@@ -270,7 +313,7 @@ fn worth_merging(entries: &[u64], policy: &MergePolicy) -> Vec<usize> {
         })
     };
     let usual = Vec::from_iter(growing(policy.growth).flatten());
-    if usual.is_empty() && entries.len() >= policy.urgent_runs {
+    if entries.len() >= policy.urgent_runs && usual.first().is_none_or(|&count| !fits(count)) {
         // Only the smallest size of which there are a few.
         return growing(GROWTH).skip_while(Option::is_none).map_while(|count| count).collect();
     }
@@ -288,10 +331,25 @@ mod tests {
     struct Sizes(Vec<u64>, u64);
 
     impl Sizes {
+        /// Where a run holds the `most` entries, and full ones are left alone.
+        fn add_within(&mut self, entries: u64, most: u64) {
+            self.0.insert(self.0.partition_point(|&it| it < entries), entries);
+            loop {
+                let open = &self.0[..self.0.partition_point(|&it| GROWTH * it <= most)];
+                let fits = |count| open[..count].iter().sum::<u64>() <= most;
+                let Some(count) = share(open, &worth_merging(open, &POLICY, fits), 0, &POLICY, fits) else { return };
+                let merged = self.0.drain(..count).sum();
+                self.0.insert(self.0.partition_point(|&it| it < merged), merged);
+                self.1 += merged;
+            }
+        }
+
         fn add(&mut self, entries: u64, least: impl Fn(&[u64]) -> usize) {
             self.0.push(entries);
             self.0.sort_unstable();
-            while let Some(count) = worth_merging(&self.0, &POLICY).pop().filter(|&count| count >= least(&self.0)) {
+            while let Some(count) =
+                worth_merging(&self.0, &POLICY, |_| true).pop().filter(|&count| count >= least(&self.0))
+            {
                 let merged = self.0.drain(..count).sum();
                 self.0.insert(self.0.partition_point(|&it| it < merged), merged);
                 self.1 += merged;
@@ -324,7 +382,8 @@ mod tests {
 
     /// If a run holds the `most` first.
     fn share_of(entries: &[u64], least: usize, most: usize) -> Option<usize> {
-        share(entries, &worth_merging(entries, &POLICY), least, &POLICY, |count| count <= most)
+        let fits = |count| count <= most;
+        share(entries, &worth_merging(entries, &POLICY, fits), least, &POLICY, fits)
     }
 
     #[test]
@@ -353,7 +412,7 @@ mod tests {
 
     #[test]
     fn runs_that_do_not_fit_one_merge_are_shared_evenly_among_several() {
-        for (runs, most, expected) in [(40, 45, &[40][..]), (47, 45, &[24, 23]), (100, 45, &[34, 33, 33]), (20, 7, &[])]
+        for (runs, most, expected) in [(40, 45, &[40][..]), (47, 45, &[24, 23]), (100, 45, &[34, 33, 33]), (19, 7, &[])]
         {
             let mut left = runs;
             let merges = std::iter::from_fn(|| share_of(&vec![32 << 20; left], 0, most).inspect(|it| left -= it));
@@ -365,6 +424,21 @@ mod tests {
     fn a_full_merge_does_not_wait_for_the_end_of_a_backfill() {
         let now = |runs| share_of(&vec![32 << 20; runs], MANY_RUNS, 35);
         assert_eq!([35, 42, 43, 300].map(now), [None, None, Some(35), Some(35)]);
+    }
+
+    /// The zero address fills a run at about a billion events, and the year brings 160 billion.
+    #[test]
+    fn a_year_of_the_tip_leaves_few_runs_that_are_not_full() {
+        for most in [700 << 20, 1 << 30, 1500 << 20, 2 << 30] {
+            let (mut sizes, mut open) = (Sizes::default(), 0);
+            for _ in 0..250_000 {
+                sizes.add_within(640_000, most);
+                open = sizes.0.partition_point(|&it| GROWTH * it <= most).max(open);
+            }
+            let times = sizes.1 as f64 / sizes.0.iter().sum::<u64>() as f64;
+            println!("{} runs, {open} at most that were not full, merged {times:.1} times", sizes.0.len());
+            assert!(open <= POLICY.urgent_runs + 1 && times < 10.0, "{most}: {open}, {times}");
+        }
     }
 
     #[test]

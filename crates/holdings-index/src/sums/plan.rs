@@ -11,8 +11,8 @@ use locator::Spans;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-/// A job seeks each wallet in each run. So it waits for the merges that are due while its blocks are in more runs than this,
-/// unless it has few seeks all the same.
+/// A job seeks each wallet in each run. So it waits for the merges that are due while its blocks are in more runs than this that
+/// could be merged, unless it has few seeks all the same.
 pub const FEW_RUNS: usize = 32;
 const FEW_SEEKS: u64 = 1 << 18;
 
@@ -122,14 +122,11 @@ impl<'a> Plan<'a> {
 
     /// The blocks of `span` that are to be built now. To build them bit by bit would cost a read of each wallet every time.
     fn ready(&self, span: Span, rows: u64) -> Option<Span> {
-        let (view, short, runs) = (self.view, self.config.scanned_events, self.view.accounts.of(self.family));
-        let indexed = self.indexed(span);
+        let (view, short, indexed) = (self.view, self.config.scanned_events, self.indexed(span));
         let is_short = |span: Span| span.is_empty() || events_in(view, span, short) < short;
         let is_growing = view.is_backfilling() && span.end == settled_end(view);
-        let has_few_runs = || {
-            let mut read = runs.by_id.values().filter(|run| !run.cover_in(indexed).is_empty());
-            read.nth(FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize)).is_none() || accounts::backlog(view) == 0
-        };
+        let few = FEW_RUNS.max((FEW_SEEKS / rows.max(1)) as usize);
+        let has_few_runs = || !accounts::awaits_merges(view, self.family, indexed, few);
         let is_awaited = view.is_backfilling() && self.awaited_end(span).is_some_and(|end| end <= indexed.end);
         if !is_growing && is_short(span) {
             Some(span)

@@ -205,13 +205,13 @@ async fn a_worker_drops_the_legs_of_a_range_that_another_has_stored_in_its_place
     assert!(view.accounts.of(Family::Balances).is_uncovered(Span::new(0, last.span().start)));
 }
 
-/// Ends the lease of the first write, as a pause of its node would.
+/// Ends the leases of so many writes, as a pause of its node would.
 struct Fencing(Arc<MemoryStore>, Arc<ledger::LocalLedger>, AtomicUsize);
 
 #[async_trait::async_trait]
 impl Store for Fencing {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
-        if self.2.fetch_add(1, Relaxed) == 0 {
+        if self.2.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
             self.1.apply(Command::Revoke(files[0].0.epoch)).unwrap();
         }
         self.0.put(files, priority).await
@@ -225,10 +225,46 @@ impl Store for Fencing {
 #[tokio::test]
 async fn a_run_whose_lease_has_ended_is_stored_again_from_memory() {
     let rig = history().await;
-    let store = Arc::new(Fencing(apart(&rig), rig.ledger.clone(), 0.into()));
+    let store = Arc::new(Fencing(apart(&rig), rig.ledger.clone(), 1.into()));
     let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), store.clone()));
     Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
     let view = rig.until("indexed history", |view| covers(view, BLOCKS)).await;
+    holds_the_chains_legs(&rig, &store.0, &view).await;
+}
+
+/// The backfill of sixteen ranges lasts for as long as the lease of the first does.
+pub async fn hold_first_range(rig: &Rig) -> Grant {
+    let cuts = Vec::from_iter((64..BLOCKS).step_by(64));
+    rig.ledger.apply(Command::Settle { checkpoints: vec![rig.sim.checkpoint(BLOCKS - 1)], cuts }).unwrap();
+    Grant::acquire(&(rig.ledger.clone() as Arc<dyn Ledger>), None).await.unwrap()
+}
+
+pub fn covers_later_ranges(view: &State) -> bool {
+    view.families().into_keys().all(|it| view.accounts.of(it).uncovered(Span::new(64, BLOCKS)).next().is_none())
+}
+
+#[tokio::test]
+async fn a_worker_that_restarts_during_a_backfill_reads_at_once_what_it_had_in_memory() {
+    let rig = history().await;
+    let _first_range = hold_first_range(&rig).await;
+    rig.start();
+    rig.until("stored the rest", |view| ledger::runs::is_settled(&view.log, Span::new(64, BLOCKS))).await;
+    Upkeep::start(unmerged(), rig.ledger.clone(), rig.store.clone());
+    let view = rig.until("indexed the rest", covers_later_ranges).await;
+    assert!(view.is_backfilling());
+    holds_the_chains_legs(&rig, &rig.store, &view).await;
+}
+
+#[tokio::test]
+async fn a_worker_that_could_not_write_a_run_reads_its_blocks_again_at_once() {
+    let rig = history().await;
+    let _first_range = hold_first_range(&rig).await;
+    // Both attempts of each family's first run.
+    let store = Arc::new(Fencing(rig.store.clone(), rig.ledger.clone(), 4.into()));
+    let accounts = Some(Upkeep::start(unmerged(), rig.ledger.clone(), store.clone()));
+    Rig::run(Parts { accounts, ..rig.parts(rig.ledger.clone()) });
+    let view = rig.until("indexed the rest", covers_later_ranges).await;
+    assert!(view.is_backfilling());
     holds_the_chains_legs(&rig, &store.0, &view).await;
 }
 

@@ -1,6 +1,9 @@
 //! First runs during a backfill: those of a node that is lost, and the tip's.
 
-use crate::accounts::{BLOCKS, NEVER, covers, history, holds_the_chains_legs, unmerged};
+use crate::accounts::{
+    BLOCKS, NEVER, covers, covers_later_ranges as is_indexed, history, hold_first_range, holds_the_chains_legs,
+    unmerged,
+};
 use crate::rig::{HISTORY, Rig, node};
 use accounts::{Family, Upkeep, UpkeepConfig};
 use bytes::Bytes;
@@ -64,16 +67,11 @@ fn upkeep(rig: &Rig, config: UpkeepConfig, stops_merges: bool) -> Arc<Upkeep> {
 async fn lost_runs_are_rebuilt_at_once_their_merge_keeps_its_shard_and_none_stays_lone() {
     let rig = history().await;
     let x = HOLDERS.map(|name| rig.ledger.join(node(name, "", false)))[0].vitals().incarnation();
-    let cuts = Vec::from_iter((64..BLOCKS).step_by(64));
-    rig.ledger.apply(Command::Settle { checkpoints: vec![rig.sim.checkpoint(BLOCKS - 1)], cuts }).unwrap();
-    let first_range = Grant::acquire(&(rig.ledger.clone() as Arc<dyn Ledger>), None).await.unwrap();
+    let first_range = hold_first_range(&rig).await;
     let merges = MergePolicy { growth: 1, ..unmerged().merges };
     let writer = upkeep(&rig, UpkeepConfig { merges, ..unmerged() }, true);
     let writing = tokio::spawn(writer.clone().run());
     Rig::run(Parts { accounts: Some(writer), ..rig.parts(rig.ledger.clone()) });
-    let is_indexed = |view: &State| {
-        view.families().into_keys().all(|it| view.accounts.of(it).uncovered(Span::new(64, BLOCKS)).next().is_none())
-    };
     let view = rig.until("wrote the first runs", is_indexed).await;
     let runs = &view.accounts.of(BALANCES).by_id;
     assert!(runs.len() >= 12 && runs.values().all(|run| view.is_lone(run)));
