@@ -111,8 +111,8 @@ impl Holdings {
         if rules(&closed, now.decoder)? == both[0] {
             closed.decoder = now.decoder;
         }
-        let sides = [closed.clone(), now.clone()];
-        let (mut result, concerned) = blocking(move || corrections(&sides, &both, subjects)).await?;
+        let (sides, account) = ([closed.clone(), now.clone()], memory.clone());
+        let (mut result, concerned) = blocking(move || corrections(&sides, &both, subjects, &account)).await?;
         let figures = &FIGURES[if from_block.is_some() { 0 } else { FIGURES.len() - 1 }..];
         let read = async |as_of: &AsOf, subject: &Subject| {
             let lines = match self.statement(as_of, subject, from_block.unwrap_or(as_of.block + 1)).await {
@@ -178,10 +178,13 @@ fn corrections(
     sides @ [closed, now]: &[AsOf; 2],
     rules: &[Rules; 2],
     subjects: Vec<Subject>,
+    memory: &Account,
 ) -> Result<(Restatements, Vec<Subject>), HoldingsError> {
-    let (mut corrections, mut new_funds, mut concerned) = (of_tokens(sides, rules), Vec::new(), Vec::new());
-    let has_new_decimals = closed.view.tokens.iter(closed.tokens).any(|(token, was)| {
-        now.view.tokens.get(token, now.tokens).is_some_and(|listed| listed.decimals != was.decimals)
+    let changed = changed_tokens(sides, memory)?;
+    let (mut corrections, mut new_funds, mut concerned) = (of_tokens(sides, rules, &changed), Vec::new(), Vec::new());
+    let has_new_decimals = changed.iter().any(|token| {
+        let [was, now] = sides.each_ref().map(|it| it.view.tokens.get(token, it.tokens));
+        was.zip(now).is_some_and(|(was, now)| was.decimals != now.decimals)
     });
     let concerns_all = has_new_decimals || rules[0] != rules[1];
     for subject in subjects {
@@ -227,14 +230,28 @@ fn of_fund(sides: &[AsOf; 2], fund: &str) -> impl Iterator<Item = Correction> {
     all.map(|(wallet, correction)| Correction { fund: Some(fund.into()), wallet: Some(wallet), ..correction })
 }
 
-fn of_tokens(sides: &[AsOf; 2], rules: &[Rules; 2]) -> Vec<Correction> {
-    if sides[0].tokens == sides[1].tokens && rules[0] == rules[1] {
+/// Those that the two versions of the list do not describe alike. Each is charged as a row.
+fn changed_tokens(sides: &[AsOf; 2], memory: &Account) -> Result<Vec<Address>, HoldingsError> {
+    if sides[0].tokens == sides[1].tokens {
+        return Ok(Vec::new());
+    }
+    let [was, now] = sides.each_ref().map(|it| it.view.tokens.iter(it.tokens));
+    let pairs = was.merge_join_by(now, |a, b| a.0.cmp(b.0));
+    let changed = pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(a, b) if a == b));
+    let charged = changed.map(|pair| memory.try_take(ROW_BYTES).map(|()| *pair.reduce(|a, _| a).0));
+    charged.collect::<Result<_, _>>().map_err(|busy| HoldingsError::Busy(busy.to_string()))
+}
+
+fn of_tokens(sides: &[AsOf; 2], rules: &[Rules; 2], changed: &[Address]) -> Vec<Correction> {
+    if changed.is_empty() && rules[0] == rules[1] {
         return Vec::new();
     }
     let described = |side: usize| {
-        let listed = sides[side].view.tokens.iter(sides[side].tokens);
+        let ruled = rules.iter().flat_map(|it| it.list()).map(|(token, _)| token);
+        let describe = |token| Some((token, sides[side].view.tokens.get(&token, sides[side].tokens)?));
+        let listed = changed.iter().copied().chain(ruled).filter_map(describe);
         let mut words =
-            BTreeMap::from_iter(listed.map(|(token, it)| (*token, format!("{}, {} decimals", it.symbol, it.decimals))));
+            BTreeMap::from_iter(listed.map(|(token, it)| (token, format!("{}, {} decimals", it.symbol, it.decimals))));
         for (token, rule) in rules[side].list() {
             *words.entry(token).or_insert_with(|| "not listed".into()) += match rule {
                 TokenRule::Standard => "",

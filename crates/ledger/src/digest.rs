@@ -7,7 +7,27 @@ use std::{fmt, str::FromStr};
 
 /// Answers and certificates carry these, so what is passed here never changes its encoding.
 pub fn digest(content: &impl Serialize) -> B256 {
-    B256::new(Sha256::digest(postcard::to_stdvec(content).expect("the ledger's types always encode")).into())
+    postcard::serialize_with_flavor(content, Hashing(Sha256::new())).expect("the ledger's types always encode")
+}
+
+/// Hashes an encoding as it is made, since that of a list may be long.
+struct Hashing(Sha256);
+
+impl postcard::ser_flavors::Flavor for Hashing {
+    type Output = B256;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.update(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<B256> {
+        Ok(B256::new(self.0.finalize().into()))
+    }
 }
 
 /// The first eight bytes of a digest or more. Text for people shows no more than those.

@@ -124,6 +124,11 @@ impl Funds {
         self.by_name.iter().filter_map(move |(name, fund)| Some((name.as_str(), fund.at(version)?.1)))
     }
 
+    /// Like [`Self::iter`], for a reader that keeps its place for long.
+    pub fn into_listed(self, version: FundsVersion) -> impl Iterator<Item = (String, Arc<[Ownership]>)> {
+        self.by_name.into_iter().filter_map(move |(name, fund)| Some((name, fund.at(version)?.1)))
+    }
+
     /// The names that [`Self::iter`] gives, each with its [`Self::since`].
     pub fn names(&self, version: FundsVersion) -> impl Iterator<Item = (&str, FundsVersion)> {
         self.by_name.iter().filter_map(move |(name, fund)| Some((name.as_str(), fund.since(version)?)))

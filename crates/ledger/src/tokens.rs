@@ -3,8 +3,9 @@
 use crate::{TokensVersion, digest::digest, numbering::Numbering, size::Size};
 use corvid::{Address, B256, token::Form};
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeSeq};
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 /// What a token takes in memory, and each of its descriptions beside the symbol.
 const TOKEN_BYTES: usize = 96;
@@ -69,10 +70,36 @@ pub struct Tokens {
     pub version: TokensVersion,
     #[serde(skip)]
     pub(crate) numbering: Numbering,
+    #[serde(skip)]
+    by_symbol: BySymbol,
     /// The first version that counts items. `None` in a list that 0.4.0 or an earlier release left.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     items_from: Option<TokensVersion>,
+}
+
+/// Each token under the key of every symbol that it has had, sorted. It is made when first needed, once for all clones.
+#[derive(Clone, Debug, Default)]
+struct BySymbol(Arc<OnceLock<Vec<(u32, Address)>>>);
+
+/// It follows from the rest of the list.
+impl PartialEq for BySymbol {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// What a version's digest is of. The newest has every token.
+struct NewestRows<'a>(&'a Tokens);
+
+impl Serialize for NewestRows<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut rows = out.serialize_seq(Some(self.0.by_address.len()))?;
+        for (address, token) in self.0.iter(self.0.version) {
+            rows.serialize_element(&(address, &token.symbol, token.decimals, token.rule))?;
+        }
+        rows.end()
+    }
 }
 
 impl Default for Tokens {
@@ -88,8 +115,8 @@ fn at(descriptions: &[(TokensVersion, Token)], version: TokensVersion) -> Option
 impl Tokens {
     /// The empty list of an earlier release.
     pub fn without_items() -> Self {
-        let (by_address, ever_ruled, digests, version, numbering) = Default::default();
-        Self { by_address, ever_ruled, digests, version, numbering, items_from: None }
+        let (by_address, ever_ruled, digests, version, numbering, by_symbol) = Default::default();
+        Self { by_address, ever_ruled, digests, version, numbering, by_symbol, items_from: None }
     }
 
     /// Whether ERC-721 and ERC-1155 items are in balances. An earlier release's versions keep their answers.
@@ -118,6 +145,38 @@ impl Tokens {
     /// Every token in `version`, by address.
     pub fn iter(&self, version: TokensVersion) -> impl Iterator<Item = (&Address, &Token)> {
         self.by_address.iter().filter_map(move |(address, all)| Some((address, at(all, version)?)))
+    }
+
+    /// Like [`Self::iter`], for a reader that keeps its place for long.
+    pub fn into_listed(self, version: TokensVersion) -> impl Iterator<Item = (Address, Token)> {
+        let describe = move |(address, all): (_, Vec<(TokensVersion, Token)>)| {
+            Some((address, all.into_iter().rfind(|(since, _)| *since <= version)?.1))
+        };
+        self.by_address.into_iter().filter_map(describe)
+    }
+
+    /// The tokens in `version` whose symbols have the key of `symbol`, and perhaps others, by address.
+    ///
+    /// All callers must pass the same `key`. The first call after an import passes over the list, and others wait for that.
+    pub fn with_symbol_like(
+        &self,
+        symbol: &str,
+        key: fn(&str) -> u32,
+        version: TokensVersion,
+    ) -> impl Iterator<Item = (Address, &Token)> + use<'_> {
+        let index = self.by_symbol.0.get_or_init(|| {
+            let mut index = Vec::with_capacity(self.by_address.len());
+            for (&address, descriptions) in &self.by_address {
+                index.extend(descriptions.iter().map(|(_, token)| (key(&token.symbol), address)));
+            }
+            index.sort_unstable();
+            index.dedup();
+            index.shrink_to_fit();
+            index
+        });
+        let sought = key(symbol);
+        let alike = index[index.partition_point(|it| it.0 < sought)..].iter().take_while(move |it| it.0 == sought);
+        alike.filter_map(move |&(_, address)| Some((address, self.get(&address, version)?)))
     }
 
     /// The tokens whose rule in `version` is not the standard one, by address. It visits no ordinary token.
@@ -187,9 +246,50 @@ impl Tokens {
             }
         }
         if self.version == after {
-            let rows = self.iter(after).map(|(address, token)| (address, &token.symbol, token.decimals, token.rule));
-            self.digests.push_back(digest(&rows.collect::<Vec<_>>()));
+            self.by_symbol = BySymbol::default();
+            self.digests.push_back(digest(&NewestRows(self)));
         }
         self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[test]
+    fn a_digest_is_that_of_the_encoded_rows() {
+        use sha2::{Digest, Sha256};
+        let token = Token { symbol: "CASH".into(), decimals: 6, rule: TokenRule::Wrapped };
+        let mut tokens = Tokens::without_items();
+        tokens.import((0..200).map(|nth| (Address::with_last_byte(nth), token.clone())));
+        let version = tokens.import([(Address::ZERO, Token { decimals: 2, ..token })]);
+        let rows =
+            Vec::from_iter(tokens.iter(version).map(|(address, it)| (address, &it.symbol, it.decimals, it.rule)));
+        assert_eq!(tokens.digest(version)[..], Sha256::digest(postcard::to_stdvec(&rows).unwrap())[..]);
+    }
+
+    #[test]
+    fn the_list_is_passed_over_once_after_each_import_however_many_ask_by_symbol() {
+        thread_local!(static KEYS: Cell<usize> = const { Cell::new(0) });
+        fn key(symbol: &str) -> u32 {
+            KEYS.set(KEYS.get() + 1);
+            symbol.parse().unwrap()
+        }
+        let listed = |nth: u8, symbol: u8| {
+            (Address::with_last_byte(nth), Token { symbol: symbol.to_string(), decimals: 0, rule: TokenRule::Standard })
+        };
+        let find = |tokens: &Tokens, symbol, version| {
+            Vec::from_iter(tokens.clone().with_symbol_like(symbol, key, version).map(|(address, _)| address[19]))
+        };
+        let mut tokens = Tokens::default();
+        let first = tokens.import((0..100).map(|nth| listed(nth, nth)));
+        assert_eq!((find(&tokens, "7", first), KEYS.take()), (vec![7], 101));
+        assert_eq!((find(&tokens, "8", first), KEYS.take()), (vec![8], 1));
+
+        let second = tokens.import([listed(200, 7)]);
+        assert_eq!((find(&tokens, "7", second), KEYS.take()), (vec![7, 200], 102));
+        assert_eq!((find(&tokens, "7", first), KEYS.take()), (vec![7], 1));
     }
 }

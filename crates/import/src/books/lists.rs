@@ -2,12 +2,11 @@
 
 use crate::ImportError;
 use crate::cell::{self, Cell, quoted};
-use crate::names::{Names, as_typed, outline, plain};
+use crate::names::{Names, as_typed, key, outline, plain, spelled};
 use corvid::{Address, Asset};
 use foldhash::HashMap;
 use ledger::{TokenRule, Tokens, TokensVersion};
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Spellings of tokens that are remembered, so that a checksum or a symbol is worked out once.
 const MAX_REMEMBERED: usize = 1 << 18;
@@ -26,7 +25,7 @@ pub type FirstLines = BTreeMap<String, u64>;
 
 /// Numbers a file's funds in order of appearance. All spellings of a name are one fund.
 pub struct FundNames<'a> {
-    registered: Names<'a, ()>,
+    registered: Names<'a>,
     names: Vec<String>,
     /// The first line of each.
     lines: Vec<u64>,
@@ -37,9 +36,8 @@ pub struct FundNames<'a> {
 
 impl<'a> FundNames<'a> {
     pub fn new(lists: Lists<'a>) -> Self {
-        let registered = lists.funds.iter().map(|&name| (name, ())).collect();
         Self {
-            registered,
+            registered: Names::new(lists.funds),
             names: Vec::new(),
             lines: Vec::new(),
             by_written: HashMap::default(),
@@ -58,8 +56,8 @@ impl<'a> FundNames<'a> {
         let written = fund.parse(cell::name)?;
         let (identity, name) = match self.registered.find(written)[..] {
             [] => (Err(plain(written)), as_typed(written)),
-            [&(name, ())] => (Ok(name), name.to_owned()),
-            [(a, ()), (b, ()), ..] => return Err(fund.complaint(&format!("could be {a:?} or {b:?}: spell it as one"))),
+            [name] => (Ok(name), name.to_owned()),
+            [a, b, ..] => return Err(fund.complaint(&format!("could be {a:?} or {b:?}: spell it as one"))),
         };
         let nth = *self.by_identity.entry(identity).or_insert_with(|| {
             self.names.push(name);
@@ -88,6 +86,8 @@ impl<'a> FundNames<'a> {
 }
 
 /// The token that `text` names, as a books file might: by its address, or by a symbol that just one listed token has.
+///
+/// For a symbol it may block.
 pub fn token_named(text: &str, tokens: &Tokens, tokens_version: TokensVersion) -> Result<Address, ImportError> {
     let found = TokenNames::new(Lists { funds: &[], tokens, tokens_version }).find(text.trim());
     found.map_err(|cause| ImportError::of_file(format!("the token {} {cause}", quoted(text))))
@@ -100,17 +100,18 @@ fn is_spelling(symbol: Cell, listed: &str) -> bool {
 
 pub struct TokenNames<'a> {
     lists: Lists<'a>,
-    symbols: OnceCell<Names<'a, Address>>,
     remembered: HashMap<String, Result<Address, String>>,
+    /// The tokens of each symbol that several have.
+    shared: HashMap<String, Arc<[Address]>>,
 }
 
 impl<'a> TokenNames<'a> {
     pub fn new(lists: Lists<'a>) -> Self {
-        Self { lists, symbols: OnceCell::new(), remembered: HashMap::default() }
+        Self { lists, remembered: HashMap::default(), shared: HashMap::default() }
     }
 
     pub fn knows(&self, text: &str) -> bool {
-        cell::hex_digits(text).is_some() || !self.symbols().find(text).is_empty()
+        cell::hex_digits(text).is_some() || self.alike(text).any(|(symbol, _)| plain(symbol) == plain(text))
     }
 
     /// The token of a row, whose `symbol` and `decimals`, if it has them, must not contradict the list.
@@ -118,8 +119,8 @@ impl<'a> TokenNames<'a> {
         let address = self.find(token.text).map_err(|cause| token.complaint(&cause))?;
         if !symbol.text.is_empty() && self.find(symbol.text) != Ok(address) {
             let meant = match cell::is_address(symbol.text) {
-                true => vec![symbol.parse(cell::address)?],
-                false => self.symbols().find(symbol.text).into_iter().map(|&(_, token)| token).collect(),
+                true => [symbol.parse(cell::address)?].into(),
+                false => self.all_listed_as(symbol.text),
             };
             if let Some(other) = meant.first().filter(|_| !meant.contains(&address)) {
                 return Err(symbol.complaint(&format!("stands for {other:#x}, but the row's token is {address:#x}")));
@@ -192,8 +193,8 @@ impl<'a> TokenNames<'a> {
         if cell::is_address(text) {
             return Ok(cell::address(text)?);
         }
-        match self.symbols().find(text)[..] {
-            [&(_, token)] => Ok(token),
+        match spelled(text, self.alike(text))[..] {
+            [(_, token)] => Ok(token),
             [] if cell::hex_digits(text).is_some() => Ok(cell::address(text)?),
             [] => Err("is neither an address nor a symbol in the token list".into()),
             [(symbol, a), (_, b), ..] => {
@@ -202,8 +203,20 @@ impl<'a> TokenNames<'a> {
         }
     }
 
-    fn symbols(&self) -> &Names<'a, Address> {
-        let listed = || self.lists.tokens.iter(self.lists.tokens_version);
-        self.symbols.get_or_init(|| listed().map(|(address, token)| (token.symbol.as_str(), *address)).collect())
+    fn all_listed_as(&mut self, symbol: &str) -> Arc<[Address]> {
+        if let Some(tokens) = self.shared.get(symbol) {
+            return tokens.clone();
+        }
+        let tokens: Arc<[_]> = spelled(symbol, self.alike(symbol)).into_iter().map(|(_, token)| token).collect();
+        if tokens.len() > 1 && self.shared.len() < MAX_REMEMBERED {
+            self.shared.insert(symbol.to_owned(), tokens.clone());
+        }
+        tokens
+    }
+
+    /// The tokens whose symbols may be spellings of this one.
+    fn alike(&self, symbol: &str) -> impl Iterator<Item = (&'a str, Address)> + use<'a> {
+        let Lists { tokens, tokens_version, .. } = self.lists;
+        tokens.with_symbol_like(symbol, key, tokens_version).map(|(address, token)| (token.symbol.as_str(), address))
     }
 }

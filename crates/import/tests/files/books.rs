@@ -130,6 +130,7 @@ fn symbols_and_decimals_are_those_of_the_version_asked_for() {
     };
     assert_eq!([amounts(read("CASH", before)), amounts(read("COIN", after))], [["1500000"], ["150"]]);
     assert_refused(read("COIN", before), 2, "neither an address nor a symbol");
+    assert_refused(read("CASH", after), 2, "neither an address nor a symbol");
 }
 
 #[test]

@@ -56,12 +56,12 @@ impl InputExec {
 }
 
 /// The properties of a leaf that promises nothing.
-pub(super) fn unordered(schema: SchemaRef, partitions: usize) -> Arc<PlanProperties> {
+pub(crate) fn unordered(schema: SchemaRef, partitions: usize) -> Arc<PlanProperties> {
     let (known, partitions) = (EquivalenceProperties::new(schema), Partitioning::UnknownPartitioning(partitions));
     Arc::new(PlanProperties::new(known, partitions, EmissionType::Incremental, Boundedness::Bounded))
 }
 
-pub(super) fn about(plan: &dyn ExecutionPlan, rows: usize) -> Result<Arc<Statistics>> {
+pub(crate) fn about(plan: &dyn ExecutionPlan, rows: usize) -> Result<Arc<Statistics>> {
     Ok(Arc::new(Statistics::new_unknown(&plan.schema()).with_num_rows(Precision::Inexact(rows))))
 }
 

@@ -7,6 +7,7 @@ pub(crate) mod encoded;
 pub(crate) mod holders;
 pub(crate) mod index;
 pub(crate) mod legs;
+mod lists;
 mod located;
 mod morsels;
 pub(crate) mod order;

@@ -120,13 +120,11 @@ pub(crate) fn reads_present(plan: &LogicalPlan) -> Result<bool> {
     Ok(reads)
 }
 
-type Registry = fn(&Snapshot, &User, &[Expr]) -> Columns;
-
 pub(crate) fn table(table: OtherTable, snapshot: &Snapshot, user: &User) -> Option<Arc<dyn TableProvider>> {
     use DataType::{Int64, Utf8};
-    let (fields, columns): (&[_], Registry) = match table {
-        OtherTable::Funds => (&[(FUND, Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
-        OtherTable::Tokens => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
+    match table {
+        OtherTable::Funds => Some(super::lists::funds(snapshot, user)),
+        OtherTable::Tokens => Some(super::lists::tokens(snapshot)),
         OtherTable::Gaps => {
             let fields = [
                 ("block", Int64),
@@ -138,40 +136,12 @@ pub(crate) fn table(table: OtherTable, snapshot: &Snapshot, user: &User) -> Opti
                 ("note", Utf8),
             ];
             let snapshot = snapshot.clone();
-            return Some(lazy(&fields, Box::new(move |_| gaps(snapshot.clone()).boxed())));
+            Some(lazy(&fields, Box::new(move |_| gaps(snapshot.clone()).boxed())))
         }
-        OtherTable::Breaks => return super::breaks::table(snapshot, user),
+        OtherTable::Breaks => super::breaks::table(snapshot, user),
         // It comes with a request.
-        OtherTable::Books => return None,
-    };
-    let (snapshot, user) = (snapshot.clone(), user.clone());
-    let columns = move |filters: &[Expr]| std::future::ready(columns(&snapshot, &user, filters)).boxed();
-    Some(lazy(fields, Box::new(columns)))
-}
-
-fn funds(snapshot: &Snapshot, user: &User, filters: &[Expr]) -> Columns {
-    let (list, version) = (&snapshot.view.funds, snapshot.stamp.funds_version);
-    let mut funds: Vec<_> = match filters.iter().find_map(|filter| selection::texts(filter, FUND)) {
-        Some(names) => names.into_iter().filter_map(|name| Some((name, list.get(name, version)?.1))).collect(),
-        None => list.iter(version).collect(),
-    };
-    funds.retain(|(fund, _)| user.may_see(fund));
-    let rows: Vec<_> = funds.iter().flat_map(|(fund, wallets)| wallets.iter().map(move |held| (fund, held))).collect();
-    Ok(vec![
-        texts(rows.iter().map(|(fund, _)| Some(fund))),
-        bytes(rows.iter().map(|(_, held)| Some(held.wallet))),
-        integers(rows.iter().map(|(_, held)| Some(held.from_block))),
-        integers(rows.iter().map(|(_, held)| held.to_block)),
-    ])
-}
-
-fn tokens(snapshot: &Snapshot, _: &User, _: &[Expr]) -> Columns {
-    let tokens: Vec<_> = snapshot.view.tokens.iter(snapshot.stamp.tokens_version).collect();
-    Ok(vec![
-        bytes(tokens.iter().map(|(address, _)| Some(*address))),
-        texts(tokens.iter().map(|(_, token)| Some(&token.symbol))),
-        integers(tokens.iter().map(|(_, token)| Some(token.decimals.into()))),
-    ])
+        OtherTable::Books => None,
+    }
 }
 
 async fn gaps(snapshot: Snapshot) -> Columns {

@@ -99,9 +99,11 @@ fn versions(view: &ledger::State, ask: Ask) -> (FundsVersion, TokensVersion) {
 /// Runs `read`, which may block, against the lists that `ask` names, as the caller may see them.
 pub fn with_lists<T>(Caller { user, view, .. }: &Caller, ask: Ask, read: impl FnOnce(Lists) -> T) -> T {
     let (funds_version, tokens_version) = versions(view, ask);
-    let registered = view.funds.names(funds_version).map(|(name, _)| name);
-    let funds: Vec<&str> = registered.filter(|name| user.may_see(name)).collect();
-    block_in_place(|| read(Lists { funds: &funds, tokens: &view.tokens, tokens_version }))
+    block_in_place(|| {
+        let registered = view.funds.names(funds_version).map(|(name, _)| name);
+        let funds: Vec<&str> = registered.filter(|name| user.may_see(name)).collect();
+        read(Lists { funds: &funds, tokens: &view.tokens, tokens_version })
+    })
 }
 
 /// Something that has a books file. Reading it blocks.

@@ -9,6 +9,7 @@ use holdings::{Cursor, Subject};
 use ledger::{Period, PeriodName, Pin, TokensVersion};
 use query::{Ask, At, Bound, Edge, Every, Extent};
 use serde::Deserialize;
+use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
 /// The parameters of all questions but SQL. An unknown one is refused, since a misspelt bound would change the answer.
@@ -115,7 +116,9 @@ impl Question {
     pub fn asset(&self, caller: &Caller, version: TokensVersion) -> Result<Option<Asset>> {
         match (&self.token, self.token_id) {
             (Some(text), token_id) => {
-                let token = import::token_named(text, &caller.view.tokens, version)?;
+                let find = || import::token_named(text, &caller.view.tokens, version);
+                let is_address = text.starts_with("0x") && text.parse::<Address>().is_ok();
+                let token = if is_address { find() } else { block_in_place(find) }?;
                 let rule = caller.view.tokens.get(&token, version).map(|listed| listed.rule);
                 if token_id.is_some() && rule == Some(ledger::TokenRule::NonFungible) {
                     return Err(ApiError::invalid(format!(
