@@ -11,7 +11,8 @@ use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
 use parking_lot::{Mutex, MutexGuard};
 use segment::Decoder;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 /// How many pairs of a token list and a decoder have their rules kept.
 const REMEMBERED_VERSIONS: usize = 8;
@@ -118,12 +119,12 @@ pub(crate) fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decod
 /// A question about many funds needs the rules for each of them.
 fn remembered(list: &ledger::Tokens, version: TokensVersion, decoder: Arc<Decoder>) -> Listed {
     /// The last that was used comes first.
-    static KEPT: Mutex<Vec<(B256, Arc<Decoder>, Listed)>> = Mutex::new(Vec::new());
+    static KEPT: Mutex<Vec<(B256, Weak<Decoder>, Listed)>> = Mutex::new(Vec::new());
     let Some(digest) = list.has(version).then(|| list.digest(version)) else { return listed(list, version, &decoder) };
     let mut kept = KEPT.lock();
-    let entry = match kept.iter().position(|it| it.0 == digest && Arc::ptr_eq(&it.1, &decoder)) {
+    let entry = match kept.iter().position(|it| it.0 == digest && it.1.as_ptr() == Arc::as_ptr(&decoder)) {
         Some(nth) => kept.remove(nth),
-        None => (digest, decoder.clone(), MutexGuard::unlocked(&mut kept, || listed(list, version, &decoder))),
+        None => (digest, Arc::downgrade(&decoder), MutexGuard::unlocked(&mut kept, || listed(list, version, &decoder))),
     };
     kept.truncate(REMEMBERED_VERSIONS - 1);
     kept.insert(0, entry);

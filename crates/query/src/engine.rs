@@ -170,7 +170,7 @@ impl Engine {
             class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), (QUEUE, false), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let disk = Disk::new(&config.dir, config.spill_bytes, config.spill_waits.clone());
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
+        let runtime = RuntimeEnvBuilder::new().build()?;
         #[expect(clippy::disallowed_methods, reason = "it ends with the engine")]
         quick.threads.handle.spawn(Disk::keep_opening(Arc::downgrade(&disk)));
         let holders =
@@ -221,7 +221,9 @@ impl Engine {
             return share.clone();
         }
         let memory = self.memory(user);
-        let runtime = RuntimeEnv { memory_pool: Arc::new(Pool(memory.clone())), ..self.runtime.clone() };
+        let (memory_pool, disk_manager) =
+            (Arc::new(Pool(memory.clone())), self.scattering.disk.share_of(user).manager());
+        let runtime = RuntimeEnv { memory_pool, disk_manager, ..self.runtime.clone() };
         let plain = plain_state(runtime, &self.config);
         let cluster = self.scattering.for_user(user, plain.task_ctx());
         let share =
@@ -236,7 +238,7 @@ impl Engine {
     }
 
     async fn snapshot(&self, view: View, ask: Ask) -> Result<Snapshot, QueryError> {
-        Snapshot::new(view, self.store.clone(), &self.config, self.holders.clone(), ask).await
+        Snapshot::new(view, self.store.clone(), &self.config, self.holders.clone(), ask).await?.charged(&self.memory)
     }
 
     /// The page of the list of gaps that follows `after`.

@@ -3,6 +3,7 @@
 use crate::bound::{hash_and_time, time_of};
 use crate::tables::holders::Holders;
 use crate::{Ask, Bound, QueryError, Stamp};
+use admission::{Budget, Held};
 use ledger::{State, View};
 use locator::Locator;
 use segment::Decoder;
@@ -24,6 +25,7 @@ pub struct Snapshot {
     pub(crate) breaks: Option<crate::BreaksSource>,
     pub(crate) holders: Arc<Holders>,
     pub(crate) decoder: Arc<Decoder>,
+    decoder_memory: Option<Arc<Held>>,
     /// Limits past this are refused. A provisional query has none.
     pub horizon: Option<Horizon>,
     /// Whether a table with no limit may have its blocks and times used in any way.
@@ -77,10 +79,20 @@ impl Snapshot {
             breaks,
             holders,
             decoder,
+            decoder_memory: None,
             horizon,
             so_far: ask.so_far,
             bound,
         })
+    }
+
+    /// Charges its reader for an earlier decoder, which the node may be keeping for it alone.
+    pub(crate) fn charged(mut self, memory: &Budget) -> Result<Self, QueryError> {
+        let is_earlier = self.decoder.version() != self.view.decoders.active;
+        if let Some(reader) = self.ask.reader.filter(|_| is_earlier).and_then(|it| self.view.access.listed_holder(it)) {
+            self.decoder_memory = Some(Arc::new(memory.account(&reader.name).try_hold(self.decoder.bytes())?));
+        }
+        Ok(self)
     }
 
     pub fn view(&self) -> &View {

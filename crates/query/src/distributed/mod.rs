@@ -17,7 +17,7 @@ mod filtered;
 mod firsts;
 mod fragment;
 mod frames;
-mod input;
+pub(crate) mod input;
 mod joining;
 mod output_buffer;
 mod packing;
@@ -63,7 +63,7 @@ const TASKS_PER_THREAD: usize = 2;
 pub(crate) struct Node {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
-    disk: Arc<Disk>,
+    pub disk: Arc<Disk>,
     peers: net::Peers,
     /// The node's own runtime, which has the sockets.
     pub home: Handle,

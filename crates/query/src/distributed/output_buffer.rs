@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use crate::QueryError;
-use crate::memory::spilling::{Disk, Reader, Spill};
+use crate::memory::spilling::{DiskShare, Reader, Spill};
 use bytes::Bytes;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter};
@@ -24,7 +24,7 @@ pub(super) struct OutputBuffer {
     memory_bytes: usize,
     share: usize,
     /// `None` once a write has failed, and may have left the file with any length.
-    disk: Option<Arc<Disk>>,
+    disk: Option<DiskShare>,
     spilled: Option<Spilled>,
 }
 
@@ -41,7 +41,7 @@ struct Spilled {
 }
 
 impl Spilled {
-    fn create(disk: &Disk) -> io::Result<Self> {
+    fn create(disk: &DiskShare) -> io::Result<Self> {
         let file = disk.create("rows that wait")?;
         Ok(Self { writer: Mutex::new(file.open_writer()?), reader: file.open_reader()?, end: 0, _file: file })
     }
@@ -49,7 +49,7 @@ impl Spilled {
 
 impl OutputBuffer {
     pub fn new(cluster: &Cluster) -> Self {
-        let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.node.disk.clone());
+        let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.node.disk.share_of(&cluster.user));
         Self {
             frames: Vec::new(),
             memory: cluster.reservation(),
@@ -88,7 +88,7 @@ impl OutputBuffer {
         Ok(())
     }
 
-    fn spill(&mut self, disk: &Disk, frame: &[u8]) -> io::Result<Frame> {
+    fn spill(&mut self, disk: &DiskShare, frame: &[u8]) -> io::Result<Frame> {
         let spilled = match &mut self.spilled {
             Some(spilled) => spilled,
             none => none.insert(Spilled::create(disk)?),

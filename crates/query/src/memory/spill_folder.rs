@@ -12,7 +12,7 @@ use std::{io, path::Path, sync::Arc};
 const MARK: &str = ".ledgerproof-spill";
 
 pub(super) struct SpillFolder {
-    /// It counts the bytes, and deletes the files.
+    /// It makes and deletes the files.
     pub files: Arc<DiskManager>,
     /// They keep the starts of other nodes that spill there from removing this part.
     _locks: Vec<File>,

@@ -3,12 +3,14 @@
 
 use super::spill_folder::SpillFolder;
 use super::waits::{DiskWait, DiskWaits};
+use admission::{Account, Budget, Held};
 use bytes::Bytes;
 use datafusion::common::Result;
-use datafusion::execution::disk_manager::DiskManagerBuilder;
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use net::on_disk::{OnDisk, waiting};
+use parking_lot::Mutex;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fs::File, io, pin::Pin, time::Duration};
@@ -25,34 +27,35 @@ pub(crate) struct Disk {
     /// Empty until `dir` takes writes. The node serves all that needs no spilling meanwhile.
     folder: OnceLock<SpillFolder>,
     dir: Arc<Path>,
-    most_bytes: u64,
+    room: Budget,
     pub waits: DiskWaits,
 }
 
+/// The disk as one user's queries see it.
+pub(crate) struct DiskShare {
+    disk: Arc<Disk>,
+    room: Account,
+}
+
 impl Disk {
+    /// One user may have `most_bytes`.
     pub fn new(dir: &Path, most_bytes: u64, waits: DiskWaits) -> Arc<Self> {
-        let disk = Self { folder: OnceLock::new(), dir: dir.into(), most_bytes, waits };
+        let room = Budget::new("room to spill", most_bytes as usize);
+        let disk = Self { folder: OnceLock::new(), dir: dir.into(), room, waits };
         if let Err(error) = disk.open() {
             tracing::warn!(%error, folder = %dir.display(), "queries cannot spill until this folder takes writes");
         }
         Arc::new(disk)
     }
 
-    /// Has DataFusion's own steps spill here.
-    pub fn manager(self: Arc<Self>) -> DiskManagerBuilder {
-        DiskManagerBuilder::default().with_temp_file_factory(self).with_max_spill_merge_fan_in(MERGED_FILES)
-    }
-
-    pub fn create(&self, purpose: &str) -> Result<Spill> {
-        let folder = self.folder.get().ok_or_else(|| io::Error::other("the folder to spill to takes no writes"))?;
-        let file = step(&self.waits, 0, || folder.files.create_tmp_file(purpose))?;
-        let shared = Arc::new(Shared { dir: self.dir.clone(), waits: self.waits.clone(), sums: Checksums::default() });
-        Ok(Spill(Open::new(file, shared)))
+    pub fn share_of(self: &Arc<Self>, user: &str) -> DiskShare {
+        DiskShare { disk: self.clone(), room: self.room.account(user) }
     }
 
     fn open(&self) -> Result<()> {
         let folder = SpillFolder::open(&self.dir)?;
-        self.folder.get_or_init(|| folder).files.set_max_temp_directory_size(self.most_bytes)
+        // Each write takes its room from its user's share.
+        self.folder.get_or_init(|| folder).files.set_max_temp_directory_size(u64::MAX)
     }
 
     /// Ends once the folder takes writes, or the disk is no longer used.
@@ -61,6 +64,22 @@ impl Disk {
             store::blocking(move || disk.open()).await.ok();
             tokio::time::sleep(OPENING_INTERVAL).await;
         }
+    }
+}
+
+impl DiskShare {
+    /// Has DataFusion's own steps spill here.
+    pub fn manager(self) -> Arc<DiskManager> {
+        let builder = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self));
+        Arc::new(builder.with_max_spill_merge_fan_in(MERGED_FILES).build().expect("it opens no folder of its own"))
+    }
+
+    pub fn create(&self, purpose: &str) -> Result<Spill> {
+        let Disk { folder, dir, waits, .. } = &*self.disk;
+        let folder = folder.get().ok_or_else(|| io::Error::other("the folder to spill to takes no writes"))?;
+        let file = step(waits, 0, || folder.files.create_tmp_file(purpose))?;
+        let (sums, room) = (Checksums::default(), self.room.hold(0).into());
+        Ok(Spill(Open::new(file, Arc::new(Shared { dir: dir.clone(), waits: waits.clone(), sums, room }))))
     }
 }
 
@@ -77,6 +96,7 @@ struct Shared {
     dir: Arc<Path>,
     waits: DiskWaits,
     sums: Checksums,
+    room: Mutex<Held>,
 }
 
 /// A handle of a file. Dropping the last one deletes the file.
@@ -103,7 +123,7 @@ impl<T> Drop for Open<T> {
     }
 }
 
-impl TempFileFactory for Disk {
+impl TempFileFactory for DiskShare {
     fn create_temp_file(&self, purpose: &str) -> Result<Arc<dyn SpillFile>> {
         Ok(Arc::new(self.create(purpose)?))
     }
@@ -154,6 +174,7 @@ struct Writer(Open<Box<dyn SpillWriter>>);
 impl io::Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Open { file, shared, .. } = &mut self.0;
+        shared.room.lock().try_grow_to(shared.sums.length() as usize + bytes.len()).map_err(io::Error::other)?;
         let write = || Space::taking(&shared.dir, bytes.len(), || file.write(bytes));
         step(&shared.waits, bytes.len(), write).inspect(|&written| shared.sums.add(&bytes[..written]))
     }
@@ -179,8 +200,8 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let [folder, link] = ["folder", "link"].map(|name| home.path().join(name));
         fs::create_dir(&folder).and_then(|()| std::os::unix::fs::symlink(&folder, &link)).unwrap();
-        let disk = Disk::new(&link, u64::MAX, DiskWaits::new(Duration::ZERO));
-        let file = disk.create("a sort").unwrap();
+        let disk = Disk::new(&link, 1 << 30, DiskWaits::new(Duration::ZERO));
+        let file = disk.share_of("ann").create("a sort").unwrap();
         let mut writer = file.open_writer().unwrap();
         writer.write_all(b"rows").unwrap();
         // The open file would still take more, but a disk that cannot tell its room has none.
@@ -190,11 +211,26 @@ mod tests {
     }
 
     #[test]
+    fn one_users_spilled_files_leave_room_for_anothers() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path(), 16, DiskWaits::new(Duration::ZERO));
+        let write = |user, bytes: &[u8]| {
+            let file = disk.share_of(user).manager().create_tmp_file("a sort").unwrap();
+            file.open_writer().unwrap().write_all(bytes).map(|()| file).ok()
+        };
+        let all = write("ann", &[0; 16]).unwrap();
+        assert!(write("ann", &[0]).is_none() && write("bob", &[0; 5]).is_none());
+        assert!(write("bob", &[0; 4]).is_some());
+        drop(all);
+        assert!(write("bob", &[0; 16]).is_some());
+    }
+
+    #[test]
     #[cfg(target_os = "linux")]
     fn a_file_that_does_not_open_counts_as_a_hung_disk_until_it_does() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(dir.path(), u64::MAX, DiskWaits::new(Duration::ZERO));
-        let spill = disk.create("a sort").unwrap();
+        let disk = Disk::new(dir.path(), 1 << 30, DiskWaits::new(Duration::ZERO));
+        let spill = disk.share_of("ann").create("a sort").unwrap();
         let path = spill.0.file.path().unwrap().to_owned();
         // A pipe opens for reading only once it has a writer.
         fs::remove_file(&path).unwrap();

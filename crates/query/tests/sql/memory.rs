@@ -1,10 +1,10 @@
 //! What statements are charged, and what ends them when charges are not enough.
 
 use crate::fixture::Cluster;
-use crate::process::{alone, peak_mib, within};
+use crate::process::{alone, peak_mib, take_peak_mib, within};
 use admission::{Account, Backstop, Gauge, Usage};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Command, Ownership};
+use ledger::{Command, Ledger, Ownership};
 use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -248,4 +248,65 @@ async fn the_table_of_books_is_made_in_little_more_memory_than_it_keeps() {
         assert!(peak < 160, "{peak} MiB");
     })
     .await
+}
+
+#[tokio::test]
+async fn long_lists_are_read_in_steps_and_give_the_same_rows() {
+    alone(async {
+        let address = |nth: u32| corvid::Address::left_padding_from(&nth.to_be_bytes());
+        let row = |nth| Ownership { wallet: address(nth), from_block: nth.into(), to_block: None };
+        let fund = |nth: u32| (format!("{nth:0>200}"), Vec::from_iter((nth * 100_000..(nth + 1) * 100_000).map(row)));
+        let token = |nth: u32| ledger::Token { symbol: format!("T{nth}"), decimals: 6, rule: Default::default() };
+        let tokens = Command::ImportTokens((0..140_000).map(|nth| (address(nth), token(nth))).collect());
+        let clusters = [cluster(256 * MIB).await, Cluster::wide().await];
+        for cluster in &clusters {
+            cluster.ledger.apply(Command::ImportFunds((0..5).map(fund).collect())).unwrap();
+            cluster.ledger.apply(tokens.clone()).unwrap();
+        }
+        take_peak_mib();
+        let at_rest = peak_mib();
+        let all = "select count(*), count(distinct fund), sum(from_block)::text from funds";
+        assert_eq!(clusters[0].rows(all).await, serde_json::json!([[500_002, 7, "124999750000"]]));
+        assert!(peak_mib() - at_rest < 50, "it took {} MiB", peak_mib() - at_rest);
+
+        let of_two = format!("select count(*) from funds where fund in ('{:0>200}', '{:0>200}')", 1, 3);
+        let joined = "select count(*) from transfers t join funds f on f.wallet = t.sender where f.fund < 'b'";
+        for cluster in &clusters {
+            let own = cluster
+                .rows(&format!(
+                    "select count(*) from transfers where sender in \
+                (select wallet from funds where fund = 'alpha') or sender < '{}'",
+                    address(500_000)
+                ))
+                .await;
+            assert_eq!(cluster.rows(joined).await, own);
+            assert_eq!(cluster.rows(&of_two).await, serde_json::json!([[200_000]]));
+            assert_eq!(cluster.rows("select count(*) from tokens").await, serde_json::json!([[140_000]]));
+            let last = "select symbol from tokens order by token desc limit 1";
+            assert_eq!(cluster.rows(last).await, serde_json::json!([["T139999"]]));
+        }
+        let (restricted, view) = (crate::fixture::user(Some(&["alpha"])), clusters[0].ledger.view());
+        let own = clusters[0].engine().sql(view, "select count(*) from funds", Ask::default(), &restricted, Vec::new());
+        assert_eq!(crate::fixture::to_json(own.await.unwrap()).await.unwrap()["rows"], serde_json::json!([[1]]));
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_earlier_decoder_is_charged_to_whoever_keeps_it() {
+    let user = ledger::User { role: ledger::Role::Admin, ..crate::fixture::user(None) };
+    let cluster = cluster(256 * MIB).await;
+    cluster.ledger.apply(Command::PutUser(user.clone())).unwrap();
+    let memory = cluster.engine().memory(&user.name);
+    let pin = |decoder_version| {
+        cluster.engine().pin(Ask { reader: Some(user.token_hash), decoder_version, ..Ask::default() })
+    };
+    let _active = pin(None).await.unwrap();
+    assert_eq!(memory.used(), 0);
+    let earlier = pin(Some(Default::default())).await.unwrap();
+    assert!(memory.used() > 0);
+    let rest = memory.try_hold(memory.limit() - memory.used()).unwrap();
+    assert!(matches!(pin(Some(Default::default())).await, Err(QueryError::Busy(_))));
+    drop((earlier, rest));
+    assert_eq!(memory.used(), 0);
 }

@@ -90,7 +90,6 @@ pub struct Decoder {
     affirmed: [BTreeSet<Address>; BUILT_IN.len()],
     /// False if every ABI that has one was stored by 0.3.0, where the built-in rule takes the event all the same.
     heeds_contests: bool,
-    /// An estimate of its memory.
     bytes: usize,
 }
 
@@ -250,6 +249,11 @@ impl Decoder {
 
     pub fn version(&self) -> DecoderVersion {
         self.version
+    }
+
+    /// An estimate of its memory.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// `blocks`, `tx_counts`, `events`, `undecoded`, and then a table for each event.
