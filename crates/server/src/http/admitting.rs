@@ -294,6 +294,16 @@ pub fn turns_to_read(node: &Node, request: &Parts, sender: &User) -> Option<Turn
     }
 }
 
+/// A list is charged only once it is made, and nothing else keeps those that nobody reads from piling up. What others hold
+/// never refuses it.
+fn unless_full(list: Response, owner: &Account) -> Response {
+    let is_large = list.body().size_hint().lower() > LARGE_BYTES;
+    match (is_large && owner.used() > owner.limit()).then(|| owner.try_hold(0)) {
+        Some(Err(busy)) => ApiError::from(busy).into_response(),
+        _ => list,
+    }
+}
+
 pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
     let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
@@ -341,8 +351,11 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else {
         return entry.record(&mut response, PART_BYTES).await.map_or_else(IntoResponse::into_response, |_| response);
     };
-    let bytes = response.body().size_hint().exact();
     let owner = node.engine.memory(&user.name);
+    if is_other && only_reads {
+        response = unless_full(response, &owner);
+    }
+    let bytes = response.body().size_hint().exact();
     let unread = owner.hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
     // Much of a large reply's work is still to do. Were the next begun now, such replies would pile up behind the turns.
     let mut turn = turn.filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES));
@@ -359,4 +372,17 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let is_receipt = is_other && !only_reads && bytes.is_some_and(|bytes| bytes <= PART_BYTES as u64);
     let reader = (!is_receipt && response.status().is_success()).then_some((node, user));
     reply::send(response, (reader, owner), sending, in_use, (open, unread, meters, turn))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_list_is_refused_only_to_a_user_whose_own_share_is_full() {
+        let memory = Budget::new("memory", 100);
+        let status = |user, bytes| unless_full(Response::new(vec![0; bytes].into()), &memory.account(user)).status();
+        let _unread = memory.account("ann").hold(200);
+        assert_eq!([status("ann", 1 << 20), status("ann", 100), status("bob", 1 << 20)], [503, 200, 200]);
+    }
 }

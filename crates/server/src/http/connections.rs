@@ -58,7 +58,7 @@ pub struct InUse {
 }
 
 impl Connection {
-    fn new() -> Arc<Self> {
+    pub(super) fn new() -> Arc<Self> {
         let activity = Mutex::new(Activity { user: None, requests: 0, unanswered: 0, last: Instant::now() });
         Arc::new(Self { activity, evicted: Notify::new() })
     }

@@ -18,23 +18,23 @@ use std::task::{Context, Poll, ready};
 /// A reply is handed over in parts of this size, so that a slow reader is seen to be reading.
 pub const PART_BYTES: usize = 256 << 10;
 
-/// The rights of `reader` are checked before each part. `held` is kept until the client has read the last one.
+/// The rights of `reader` are checked before each part. `held` is kept until the connection has written the last one.
 /// The parts are made on the account of `owner`.
 pub fn send(
     response: Response,
     (reader, owner): (Option<(Arc<Node>, User)>, Account),
     sending: Sending,
     in_use: InUse,
-    held: impl Send + Unpin + 'static,
+    held: impl Send + Sync + 'static,
 ) -> Response {
     let is_streamed_file = export::is_streamed(&response);
     response.map(|body| {
-        let (frame, sent) = (Bytes::new(), 0);
-        Body::new(Reply { body, frame, sent, is_streamed_file, reader, owner, sending, in_use, _held: held })
+        let (frame, sent, held) = (Bytes::new(), 0, Arc::new(held));
+        Body::new(Reply { body, frame, sent, is_streamed_file, reader, owner, sending, in_use, held })
     })
 }
 
-struct Reply<H> {
+struct Reply {
     body: Body,
     /// The body's last frame, and how much of it has been handed over.
     frame: Bytes,
@@ -44,12 +44,24 @@ struct Reply<H> {
     owner: Account,
     sending: Sending,
     in_use: InUse,
-    _held: H,
+    held: Arc<dyn Send + Sync>,
+}
+
+/// A connection drops the body once it has the last part, but HTTP/2 then buffers that for each of its streams.
+struct Part {
+    bytes: Bytes,
+    _held: Arc<dyn Send + Sync>,
+}
+
+impl AsRef<[u8]> for Part {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 type Polled = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
 
-impl<H> Reply<H> {
+impl Reply {
     fn unsent(&self) -> usize {
         self.frame.len() - self.sent
     }
@@ -79,11 +91,11 @@ impl<H> Reply<H> {
         if self.unsent() == 0 {
             (self.frame, self.sent) = (Bytes::new(), 0);
         }
-        Poll::Ready(Some(Ok(Frame::data(part))))
+        Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Part { bytes: part, _held: self.held.clone() })))))
     }
 }
 
-impl<H: Unpin> HttpBody for Reply<H> {
+impl HttpBody for Reply {
     type Data = Bytes;
     type Error = axum::Error;
 
@@ -106,5 +118,24 @@ impl<H: Unpin> HttpBody for Reply<H> {
     fn size_hint(&self) -> SizeHint {
         let unsent = self.unsent() as u64;
         self.body.size_hint().exact().map_or_else(SizeHint::new, |exact| SizeHint::with_exact(exact + unsent))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::connections::Connection;
+    use futures::TryStreamExt;
+
+    #[tokio::test]
+    async fn a_reply_is_charged_for_as_long_as_its_connection_keeps_any_part() {
+        let (owner, bytes) = (admission::Budget::new("memory", 1 << 30).account("ann"), PART_BYTES + 1);
+        let (response, in_use) = (Response::new(vec![0; bytes].into()), Connection::new().use_for_user("ann"));
+        let reply = send(response, (None, owner.clone()), Sending::default(), in_use, owner.hold(bytes));
+        let mut unwritten: Vec<_> = reply.into_body().into_data_stream().try_collect().await.unwrap();
+        assert_eq!(unwritten.remove(0).len(), PART_BYTES);
+        assert_eq!(owner.used(), bytes);
+        drop(unwritten);
+        assert_eq!(owner.used(), 0);
     }
 }
