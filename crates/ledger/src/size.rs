@@ -133,6 +133,13 @@ impl State {
         part.check(growth, held.map(|it| it.1).chain([self.size(part), growth]).sum())
     }
 
+    /// What the funds and tokens would take together after a command, if it adds to them.
+    pub fn bytes_of_lists_after(&self, command: &Command) -> Option<usize> {
+        let (_, growth) =
+            self.growth(command).filter(|it| matches!(it.0, Part::Funds | Part::Tokens) && it.1.bytes > 0)?;
+        Some(self.funds.size().bytes + self.tokens.size().bytes + growth.bytes)
+    }
+
     fn size(&self, part: Part) -> Size {
         match part {
             Part::Funds => self.funds.size(),

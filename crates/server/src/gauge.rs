@@ -18,6 +18,7 @@ const LAYOUTS: [Layout; 2] = [
 ];
 
 /// It has the folder in which `proc` and `sys` are mounted.
+#[derive(Clone)]
 pub struct Kernel(pub PathBuf);
 
 impl Gauge for Kernel {

@@ -6,6 +6,7 @@ mod abi_repair;
 mod archive_watch;
 mod disks;
 mod gauge;
+mod headroom;
 mod http;
 mod node;
 mod postgres;

@@ -277,6 +277,7 @@ fn start(
         Box::pin(async move { ingest.examine(blocks, hash).await })
     }));
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
+    crate::headroom::serve(gauge.clone(), routes);
     let backstop = admission::Backstop::new(engine.budget(), gauge, allowed);
     supervisor::vital_thread("backstop", || backstop.run())?;
 

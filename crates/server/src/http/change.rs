@@ -129,9 +129,14 @@ impl Change {
         let checked_at = named.unwrap_or(view.revision);
         // The commit checks this too, but only after every node has taken in an import's parts.
         let room = block_in_place(|| if may_be_repeat { Ok(()) } else { view.check_room(&command) });
+        let headroom = match room {
+            Ok(()) if !may_be_repeat => crate::headroom::check(&node.peers, &view, &command).await,
+            _ => Ok(()),
+        };
         drop(view);
         entry.note(node, &admin.name, request).await?;
         room.map_err(LedgerError::from)?;
+        headroom.map_err(ApiError::limit)?;
         let (parts, command) = store::blocking(move || command.in_parts()).await;
         for part in parts {
             node.ledger.submit(part).await?;

@@ -116,7 +116,10 @@ async fn import_funds(
     let request = with_sha256(params.noted_on(if add { "add to funds" } else { "import funds" }), file.sha256);
     let names: BTreeSet<String> = import.keys().cloned().collect();
     let (current, version) = if dry_run {
-        block_in_place(|| change.view.check_room(&Command::ImportFunds(import.clone()))).map_err(LedgerError::from)?;
+        let command = block_in_place(|| Command::ImportFunds(import.clone()));
+        block_in_place(|| change.view.check_room(&command)).map_err(LedgerError::from)?;
+        crate::headroom::check(&node.peers, &change.view, &command).await.map_err(ApiError::limit)?;
+        drop(command);
         (registry.version, block_in_place(|| registry.import(import)))
     } else {
         let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
