@@ -177,6 +177,7 @@ found it, its cause, the fix and the wrong guesses.
 - [wallets-below-zero](wallets-below-zero.md): finding the wallets that are below zero
 - [suspects](suspects.md): how jobs that know no earlier balance store the wallets that may be below zero
 - [owners-and-memory](owners-and-memory.md): how every task gets an owner, what waits for memory and what is refused, and why questions have no single counter.
+- [lists-in-memory](lists-in-memory.md): what funds and tokens really take on each node, and why an import asks the nodes first
 
 ## An auditor's work
 

@@ -32,6 +32,6 @@ The check is a guard, and no reservation. A node that is down is not asked, two 
 
 ## The peak
 
-A digest of the token list used to collect its rows and then encode them, about 60 bytes a token at each import. It now hashes them as they are encoded.
+A digest of the token list used to collect its rows and then encode them, about 60 bytes a token at each import. It now hashes them as they are encoded. With 2.97 million tokens the peak was then 0.97 to 1.04 GiB in two runs, but in a development build whose imports were slower, so the allocator had more time to give pages back.
 
 A snapshot is still encoded into one buffer that grows by doubling, and by reading that is most of the funds' peak. Writing it to its file in parts was not tried.

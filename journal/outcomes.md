@@ -55,6 +55,10 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A restore forgot a file of sign-offs that could be put back](bugs/restore-forgets-a-pack-that-is-put-back.md) | Fixed | | `a_file_of_entries_that_a_restore_has_split_counts_again_if_it_is_put_back` |
 | [An older copy was refused beside a newer backup](bugs/older-copy-is-refused-with-the-latest-backup.md) | Fixed | | `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log` |
 | [ABIs within their limit ended a worker](bugs/abis-within-their-limits-end-nodes.md) | Fixed, with a new limit | | `an_abi_is_refused_if_all_tables_or_bindings_would_take_too_much_memory` |
+| [A symbol in a question copied the whole token list](bugs/symbols-copy-the-token-list.md) | Fixed | | `the_list_is_passed_over_once_after_each_import_however_many_ask_by_symbol` |
+| [Unread HTTP/2 replies ended a node](bugs/unread-http2-replies-end-a-node.md) | Fixed | | `a_reply_is_charged_for_as_long_as_its_connection_keeps_any_part` |
+| [Lists within their limits ended nodes](bugs/lists-within-their-limits-end-nodes.md) | Such an import is refused, and the manual asks for more memory. A snapshot's peak is as before | [lists-in-memory](lists-in-memory.md) | `an_import_is_refused_if_any_node_is_too_small_for_it` |
+| [Spilled files and earlier decoders had no owner](bugs/spilling-and-old-decoders-had-no-owner.md) | Fixed, except on the stores that run a query's parts under an earlier decoder | | `one_users_spilled_files_leave_room_for_anothers` |
 | [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
 
