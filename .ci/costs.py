@@ -47,6 +47,7 @@ COSTS = {
     "query/sql": Cost(240, 4, 4),
     "scenario/": Cost(110, 2),
     "scenario/crowd": Cost(110, 5),
+    "scenario/sick/": Cost(150, 1.25),
     "slow/consensus/cluster": Cost(290, 1.5, 16),
     "slow/consensus/cluster/record::a_start_reads_nothing_from_before": Cost(320, 0.125, 1),
     "slow/ledgerproof/end_to_end": Cost(200, 4, 6),

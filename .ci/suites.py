@@ -134,16 +134,21 @@ class Checks:
         needs = ["install", "program ledgerproof", "program harness"]
         binary = {"LEDGERPROOF": str(self._target / "debug/ledgerproof")}
         for path in files(ROOT / "scenarios/short", "*"):
-            run = [str(self._target / "debug/harness"), "run", str(path.relative_to(ROOT))]
+            run = self._scenario(path)
             # One scenario has the threads and limits of a larger machine.
             yield self._single(f"scenario/{path.stem}", run, needs, threads(8) if path.stem == "disks" else {})
             yield self._single(f"slow/scenario/{path.stem}", [".ci/slow-syncs", "log.redb", *run], needs)
+        for path in files(ROOT / "scenarios/sick", "*"):
+            yield self._single(f"scenario/sick/{path.stem}", self._scenario(path), needs)
         for path in files(ROOT / "checker", "test_*.py"):
             command = ["python3", "-m", "unittest", f"checker.{path.stem}"]
             yield self._single(f"checker/{path.stem}", command, needs, binary)
         for path in files(CONSOLE / "test", "*.test.js"):
             name = f"console/{path.name.removesuffix('.test.js')}"
             yield self._single(name, ["node", "--test", str(path)], needs, binary | self._in_memory, CONSOLE)
+
+    def _scenario(self, path: Path) -> list[str]:
+        return [str(self._target / "debug/harness"), "run", str(path.relative_to(ROOT))]
 
     def _lints(self) -> Iterator[Suite]:
         clippy = f"cargo clippy --locked --quiet --jobs {min(self._cores, 8)} --workspace --all-targets --target-dir"

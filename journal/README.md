@@ -100,6 +100,7 @@ found it, its cause, the fix and the wrong guesses.
 - [account-runs](account-runs.md): proving that a run of legs is whole, and keeping runs few
 - [lone-runs](lone-runs.md): first runs with one copy against several under four faults, every byte that is still sent, and the limit anew
 - [sick-workers](sick-workers.md): racing a job's holder in place of timing it out, and how a node learns that it is the sick one
+- [matrix-of-sick-nodes](matrix-of-sick-nodes.md): scenarios with one sick node in each role, hanging a disk without root, and what they cannot show
 - [backfill-phases](backfill-phases.md): the order of merges, waves of sums, and a model of the schedule at full size
 - [one-machine](one-machine.md): the size of a small cluster's runs, judging writes by progress, threads' memory, and the cipher
 - [after-a-backfill](after-a-backfill.md): why holdings wait just after W, and what a giant's jobs may have waited for

@@ -32,6 +32,7 @@ pub struct Client {
     url: String,
     token: String,
     timeout: Duration,
+    change_id: Option<u128>,
     /// Whether it asks for funds' holdings without their items.
     pub omits_items: bool,
     /// Shared by the clients of one cluster.
@@ -102,6 +103,8 @@ impl Status {
 #[derive(Clone, Debug, Deserialize)]
 pub struct ArchiveStatus {
     pub waiting_bytes: u64,
+    #[serde(default)]
+    pub missing_blocks: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -163,7 +166,14 @@ impl Client {
         let http = Arc::new(Mutex::new(trusting(ca)?));
         let client = |url: &String| {
             let url = url.trim_end_matches('/').into();
-            Self { url, token: token.into(), timeout: DEFAULT_TIMEOUT, omits_items: false, http: http.clone() }
+            Self {
+                url,
+                token: token.into(),
+                timeout: DEFAULT_TIMEOUT,
+                change_id: None,
+                omits_items: false,
+                http: http.clone(),
+            }
         };
         Ok(urls.iter().map(client).collect())
     }
@@ -183,6 +193,11 @@ impl Client {
 
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
+    }
+
+    /// For the attempts at one change.
+    pub fn with_change_id(&self, id: u128) -> Self {
+        Self { change_id: Some(id), ..self.clone() }
     }
 
     pub fn url(&self) -> &str {
@@ -266,6 +281,9 @@ impl Client {
     async fn respond(&self, request: RequestBuilder) -> Result<Response> {
         let signed = |request: RequestBuilder| request.bearer_auth(&self.token).timeout(self.timeout);
         let mut request = signed(request).build()?;
+        if let Some(id) = self.change_id {
+            request.headers_mut().insert("change-id", format!("{id:032x}").parse()?);
+        }
         if request.method() != Method::GET && REGISTRIES.iter().any(|path| request.url().path().starts_with(path)) {
             let me = signed(self.http().get(format!("{}/v1/me", self.url))).send().await?;
             if !me.status().is_success() {

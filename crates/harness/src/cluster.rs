@@ -13,6 +13,9 @@ use std::time::Duration;
 /// How soon a node that ends by itself is noticed.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A slow node stands still and runs for these times, in turn.
+const SLOW_CYCLE: [(&str, Duration); 2] = [("STOP", Duration::from_millis(90)), ("CONT", Duration::from_millis(10))];
+
 const LOOPBACK: &str = "127.0.0.1";
 
 /// `cluster.json`, as `init` and `demo` write it.
@@ -85,6 +88,16 @@ pub fn kill_together<'a>(nodes: impl Iterator<Item = &'a Node> + Clone) -> Resul
     nodes.clone().try_for_each(|node| node.process.signal("STOP"))?;
     nodes.for_each(|node| node.process.kill());
     Ok(())
+}
+
+/// Lets nodes run a tenth of the time. It returns only if it fails, and they may be stopped when it is dropped.
+pub async fn slow_down(nodes: &[&Node]) -> Result<()> {
+    loop {
+        for (signal, lasts) in SLOW_CYCLE {
+            nodes.iter().try_for_each(|node| node.process.signal(signal))?;
+            tokio::time::sleep(lasts).await;
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -2,7 +2,7 @@
 
 use super::{breakdown, measure, sleep};
 use crate::check::Latency;
-use crate::cluster::{Cluster, Node, kill_together};
+use crate::cluster::{Cluster, Node, kill_together, slow_down};
 use crate::load::{Plan, Target};
 use crate::oracle::Oracle;
 use crate::record::{Exchange, exchanges, now};
@@ -10,13 +10,9 @@ use crate::wait::until;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::seq::IteratorRandom;
-use std::time::Duration;
 
 /// The load runs for so many seconds before a fault, and after its end.
 const MARGIN_SECONDS: u64 = 3;
-
-/// A slow node stands still and runs for these times, in turn.
-const SLOW_CYCLE: [(&str, Duration); 2] = [("STOP", Duration::from_millis(90)), ("CONT", Duration::from_millis(10))];
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Fault {
@@ -106,16 +102,10 @@ fn is_of(nodes: &[&Node], url: &str) -> bool {
 
 /// It returns only if it fails.
 async fn strike(fault: Fault, victims: &[&Node]) -> Result<()> {
-    let signal = |name| victims.iter().try_for_each(|node| node.process.signal(name));
     match fault {
         Fault::Kill => kill_together(victims.iter().copied())?,
-        Fault::Pause => signal("STOP")?,
-        Fault::Slow => {
-            for (name, lasts) in SLOW_CYCLE.into_iter().cycle() {
-                signal(name)?;
-                tokio::time::sleep(lasts).await;
-            }
-        }
+        Fault::Pause => victims.iter().try_for_each(|node| node.process.signal("STOP"))?,
+        Fault::Slow => slow_down(victims).await?,
     }
     std::future::pending().await
 }

@@ -1,7 +1,8 @@
 //! A scenario's archive, and what can be done to it.
 
 use super::file::{Action, Scenario};
-use super::{machine, network};
+use super::machine;
+use super::network::{self, Cut};
 use crate::chain::Site;
 use crate::minio::{self, Link, Minio, Proxy};
 use anyhow::{Result, bail};
@@ -36,6 +37,12 @@ impl Archive {
     /// What to put before a node's command.
     pub fn wrapper(&self) -> Vec<String> {
         if let Self::Bucket(_, proxy) = self { minio::wrapper(proxy.address) } else { Vec::new() }
+    }
+
+    /// Drops all that it sends to one node.
+    pub fn cut_off(&self, node: usize) -> Result<Cut> {
+        let Self::Bucket(_, proxy) = self else { bail!("a folder cannot be cut off from one node") };
+        network::cut_from_router(proxy.address.port(), node)
     }
 
     /// Undoes the fault once `hold` has ended. A rollback comes only then, and is the cluster's to mend.

@@ -51,6 +51,9 @@ pub struct Lane {
     /// One is drawn for each fault.
     #[serde(default = "anyone")]
     pub targets: Vec<Aim>,
+    /// Each fault is aimed at every target in turn instead.
+    #[serde(default)]
+    pub each_target: bool,
     /// The least and most seconds that a fault lasts.
     pub lasts: (f64, f64),
     /// Seconds between the end of one fault and the start of the next.
@@ -62,7 +65,7 @@ pub struct Lane {
     /// Other nodes hear nothing of the victims while a fault lasts, as if their machines were gone.
     #[serde(default)]
     pub silent: bool,
-    /// How many faults in all. By default each is used once.
+    /// How many faults in all. By default each is used once, or once for each target.
     pub times: Option<usize>,
     /// Runs on the other nodes once `lasts` is up, and each fault goes on until it has ended.
     pub meanwhile: Option<Box<Lane>>,
@@ -77,6 +80,8 @@ pub enum Service {
     Answers,
     /// W also advances, and an admin's change is acknowledged.
     Everything,
+    /// A new fund and a new ABI are also taken in, a period is closed, a break is signed off, and no index is owed.
+    Jobs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -88,6 +93,8 @@ pub enum Aim {
     /// So many nodes of the crowd.
     Crowd(usize),
     TipOwner,
+    /// The node of this number, from 1.
+    Node(usize),
     Random,
     /// Every node of a random zone.
     Zone,
@@ -99,7 +106,7 @@ pub enum Aim {
 
 impl Aim {
     pub fn is_wide(self) -> bool {
-        !matches!(self, Self::Leader | Self::Follower | Self::TipOwner | Self::Random)
+        !matches!(self, Self::Leader | Self::Follower | Self::TipOwner | Self::Node(_) | Self::Random)
     }
 }
 
@@ -108,6 +115,8 @@ impl Aim {
 pub enum Action {
     Kill,
     Pause,
+    /// It runs a tenth of the time.
+    Slow,
     /// No packet passes between the node and the other nodes. Clients and sources still reach it.
     Partition,
     /// The node's packets to the other nodes are lost.
@@ -135,6 +144,10 @@ pub enum Action {
     /// This many bits flip on its disk. At the end it restarts, so that it reads even the files that only a start reads.
     FlipBits(usize),
     FullDisk,
+    /// No read or write of its disk ends.
+    HungDisk,
+    /// No packet of the archive reaches it.
+    NoArchive,
     /// No node reaches the archive.
     ArchiveGone,
     /// Whatever is sent to the archive is held up for this many seconds.
@@ -173,7 +186,7 @@ impl Action {
     }
 
     pub fn hits_the_archive(&self) -> bool {
-        matches!(self, Self::ArchiveGone | Self::OlderArchive) || self.needs_a_bucket()
+        matches!(self, Self::ArchiveGone | Self::OlderArchive) || (self.needs_a_bucket() && *self != Self::NoArchive)
     }
 
     pub fn changes_members(&self) -> bool {
@@ -186,7 +199,7 @@ impl Action {
     }
 
     pub fn needs_a_bucket(&self) -> bool {
-        matches!(self, Self::SlowArchive(_) | Self::FailingArchive(_) | Self::ThrottledArchive(_))
+        matches!(self, Self::NoArchive | Self::SlowArchive(_) | Self::FailingArchive(_) | Self::ThrottledArchive(_))
     }
 
     pub fn loses_data(&self) -> bool {
@@ -235,6 +248,12 @@ impl Scenario {
             let aims = |aims: [Aim; 2]| aims.iter().any(|aim| lane.targets.contains(aim));
             let exceeds_crowd = |aim: &Aim| matches!(*aim, Aim::Crowd(count) if count > scenario.crowd_size());
             ensure!(!lane.targets.iter().any(exceeds_crowd), "the crowd is too small for a lane's targets");
+            let is_absent = |aim: &Aim| matches!(aim, Aim::Node(nth) if !(1..=scenario.nodes.len()).contains(nth));
+            ensure!(!lane.targets.iter().any(is_absent), "a lane aims at a node that the scenario lacks");
+            ensure!(
+                lane.serves != Some(Service::Jobs) || scenario.analysts == 0,
+                "the checker accounts for every change, so `serves = \"jobs\"` does not go with `analysts`"
+            );
             let destroys = lane.faults.iter().any(|action| matches!(action, Action::Wipe | Action::FlipBits(_)));
             ensure!(!(destroys && aims([Aim::Most, Aim::All])), "losing most disks at once is outside the fault model");
             let can_restore = !scenario.uses(|it| *it == Action::FullDisk || it.changes_members());
@@ -263,6 +282,10 @@ impl Scenario {
         self.lanes.iter().any(|lane| lane.uses(&wanted))
     }
 
+    pub fn demands_jobs(&self) -> bool {
+        self.lanes.iter().flat_map(Lane::with_inner).any(|lane| lane.serves == Some(Service::Jobs))
+    }
+
     /// Whether all copies of the query log's newest entries may go back together. The log must then name the loss.
     pub fn may_lose_log_entries(&self) -> bool {
         let takes_back_most = |lane: &Lane| {
@@ -289,6 +312,13 @@ impl Scenario {
 }
 
 impl Lane {
+    /// Each fault, with its target unless that is to be drawn.
+    pub fn turns(&self) -> Vec<(&Action, Option<Aim>)> {
+        let aims = if self.each_target { self.targets.iter().copied().map(Some).collect() } else { vec![None] };
+        let round = self.faults.iter().flat_map(|action| aims.iter().map(move |aim| (action, *aim)));
+        round.cycle().take(self.times.unwrap_or(self.faults.len() * aims.len())).collect()
+    }
+
     pub fn with_inner(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |lane| lane.meanwhile.as_deref())
     }
@@ -308,11 +338,13 @@ mod tests {
             let mut faults = 0;
             for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(set).read_dir()? {
                 let lanes = Scenario::read(&file?.path())?.lanes;
-                faults += lanes.iter().map(|lane| lane.times.unwrap_or(lane.faults.len())).sum::<usize>();
+                faults += lanes.iter().map(|lane| lane.turns().len()).sum::<usize>();
             }
             Ok(faults)
         };
-        assert!(faults_in("short")? > 0 && faults_in("large")? > 0 && faults_in("long")? >= 200);
+        assert!(
+            faults_in("short")? > 0 && faults_in("sick")? > 0 && faults_in("large")? > 0 && faults_in("long")? >= 200
+        );
         Ok(())
     }
 }

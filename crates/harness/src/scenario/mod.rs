@@ -5,6 +5,8 @@ mod archive;
 mod checker;
 mod crowd;
 mod file;
+mod hung_disk;
+mod jobs;
 mod machine;
 mod nemesis;
 mod network;
@@ -88,8 +90,9 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let manifest = site.dir.join("cluster/cluster.json");
     let start_checker = || Checker::start(site, &chain, &manifest, scenario.seed, scenario.analysts);
     let checker = (scenario.analysts > 0).then(start_checker).transpose()?;
-    // The checker asks such questions itself, and accounts for every import.
-    let newcomers = checker.is_none().then(|| Newcomers::draw(&chain, &cluster.clients, &recorder));
+    // The checker asks such questions itself, and accounts for every import. Endless imports would leave jobs owed.
+    let newcomers =
+        (checker.is_none() && !scenario.demands_jobs()).then(|| Newcomers::draw(&chain, &cluster.clients, &recorder));
     let newcomers = OptionFuture::from(newcomers).await.transpose()?;
     let trial = async {
         begin("the faults")?;
@@ -153,7 +156,12 @@ fn build_cluster(
     ensure!(do_all_vote || !scenario.uses(|it| *it == Action::Withhold), "`withhold` needs every ledger node to vote");
     cluster.configure(&scenario.settings())?;
     cluster.clients.truncate(cluster.clients.len() - scenario.crowd_size().saturating_sub(CROWD_UNDER_LOAD));
+    let hangs = scenario.uses(|action| *action == Action::HungDisk);
+    let library = hangs.then(|| hung_disk::Library::build(&site.dir)).transpose()?;
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        if let Some(library) = &library {
+            node.process.wrap(library.wrapper(&node.dir));
+        }
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
         }

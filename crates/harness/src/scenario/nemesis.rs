@@ -90,9 +90,9 @@ impl<'a> Nemesis<'a> {
     /// A lane that runs during another's fault is given that fault's victims, and works under its locks.
     pub async fn run(&self, lane: &Lane, outer: Option<&[usize]>, mut rng: StdRng) -> Result<()> {
         sleep(Duration::from_secs_f64(lane.after)).await;
-        for action in lane.faults.iter().cycle().take(lane.times.unwrap_or(lane.faults.len())) {
+        for (action, aim) in lane.turns() {
             let lasts = Duration::from_secs_f64(rng.random_range(lane.lasts.0..=lane.lasts.1));
-            let aim = *lane.targets.choose(&mut rng).expect("a lane has targets");
+            let aim = aim.unwrap_or_else(|| *lane.targets.choose(&mut rng).expect("a lane has targets"));
             // There must be one of everything that has to outlive it.
             if let Some(checker) = self.checker.filter(|_| action.promise().is_some()) {
                 checker.examine().await?;
@@ -175,8 +175,10 @@ impl<'a> Nemesis<'a> {
             self.cluster.configure(&self.settings)?;
             self.cluster.start().map(|()| action.name())?
         } else {
-            let notes = node_faults::strike(action, self.cluster, &victims, hold, StdRng::from_rng(rng)).await?;
             let names: Vec<&str> = victims.iter().map(|&victim| &*self.cluster.nodes[victim].name).collect();
+            let striking =
+                node_faults::strike(action, self.cluster, self.archive, &victims, hold, StdRng::from_rng(rng));
+            let notes = striking.await.with_context(|| format!("it struck {}", names.join(" ")))?;
             format!("{action:?} {aim:?} {}{notes}", names.join(" "))
         };
         self.watch.iter().for_each(|watch| watch.set_struck(&victims, false));
@@ -248,6 +250,7 @@ impl<'a> Nemesis<'a> {
                 free.retain(|&node| node >= self.nodes.len() - self.crowd_size);
                 free.truncate(count);
             }
+            Aim::Node(nth) => free.retain(|&node| node + 1 == nth),
             Aim::Most => free.truncate(self.nodes.len() / 2 + 1),
             Aim::Zone | Aim::LeadersZone => {
                 let leader =

@@ -72,6 +72,11 @@ pub fn silence(node: usize) -> Result<Cut> {
     Cut::of(&format!("iif to{node}"))
 }
 
+/// Drops all that one port of the router sends to a node.
+pub fn cut_from_router(port: u16, node: usize) -> Result<Cut> {
+    Cut::of(&format!("iif lo to {} ipproto tcp sport {port}", address(node)))
+}
+
 /// Limits what a node receives to so many kilobits a second, or ends that.
 pub fn set_width(node: usize, kilobits: Option<u32>) -> Result<()> {
     let change = match kilobits {

@@ -1,9 +1,10 @@
 //! What can be done to some nodes at once.
 
+use super::archive::Archive;
 use super::file::Action;
 use super::network::{self, Cut, Flow};
-use super::{clock_file, machine};
-use crate::cluster::{Cluster, Node, kill_together};
+use super::{clock_file, hung_disk, machine};
+use crate::cluster::{Cluster, Node, kill_together, slow_down};
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 use std::time::Duration;
@@ -17,6 +18,7 @@ const TOP_UP_INTERVAL: Duration = Duration::from_millis(100);
 pub async fn strike(
     action: &Action,
     cluster: &Cluster,
+    archive: &Archive,
     victims: &[usize],
     hold: impl Future<Output = Result<()>>,
     mut rng: StdRng,
@@ -52,6 +54,26 @@ pub async fn strike(
             each(&|node| node.process.signal("STOP"))?;
             hold.await?;
             each(&|node| node.process.signal("CONT"))?;
+        }
+        Action::Slow => {
+            let slowed = Vec::from_iter(nodes());
+            let held = tokio::select! {
+                held = hold => held,
+                failed = slow_down(&slowed) => failed,
+            };
+            each(&|node| node.process.signal("CONT")).and(held)?;
+        }
+        Action::HungDisk => {
+            each(&|node| hung_disk::hang(&node.dir))?;
+            hold.await?;
+            let held = nodes().map(|node| hung_disk::held(&node.dir)).sum::<Result<u64>>()?;
+            each(&|node| hung_disk::resume(&node.dir))?;
+            return Ok(format!(", {held} calls held"));
+        }
+        Action::NoArchive => {
+            let cuts = victims.iter().map(|&victim| archive.cut_off(victim)).collect::<Result<Vec<_>>>()?;
+            hold.await?;
+            cuts.into_iter().try_for_each(Cut::mend)?;
         }
         Action::OlderDisk => {
             each(&|Node { process, dir, .. }| {

@@ -1,6 +1,7 @@
 //! What a cluster must still do while a fault lasts. Otherwise one that merely waits for its end would pass.
 
 use super::file::Service;
+use super::jobs;
 use crate::chain::Chain;
 use crate::client::{Client, Status};
 use crate::question::{Question, Subject};
@@ -35,13 +36,13 @@ pub async fn demand(
 ) -> Result<()> {
     let fund = chain.funds()?.names().swap_remove(0);
     // The head is not settled yet, so only a W that still moves gets there.
-    let block = if service == Service::Everything { chain.rpc().head().await?.number } else { chain.history_end() };
+    let block = if service == Service::Answers { chain.history_end() } else { chain.rpc().head().await?.number };
     let ask = async |client: &Client| {
         let block = client.certified(block).await?;
         for subject in [Subject::TransferSum { from: 0 }, Subject::Holdings { owner: fund.clone() }] {
             recorder.insist(client, Question::at(subject, block)).await?;
         }
-        if service == Service::Everything {
+        if service != Service::Answers {
             let change = || async { client.put("/v1/users/witness", &json!({"role": "analyst"})).await?.ok() };
             until("a change to be acknowledged", change).await?;
         }
@@ -54,5 +55,6 @@ pub async fn demand(
         }
         anyhow::Ok(())
     };
-    try_join_all(clients.iter().map(|client| ask(client))).await.map(drop)
+    let jobs = async { if service == Service::Jobs { jobs::demand(clients, chain, recorder).await } else { Ok(()) } };
+    tokio::try_join!(try_join_all(clients.iter().map(|client| ask(client))), jobs).map(drop)
 }
