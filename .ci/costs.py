@@ -19,7 +19,7 @@ COSTS = {
     "checker/test_stopping": Cost(1, 0.25),
     "consensus/cluster": Cost(190, 1.5, 12),
     "consensus/model": Cost(15, 4),
-    "consensus/slow_disks": Cost(120, 0.25, 4),
+    "consensus/slow_disks": Cost(180, 0.25, 8),
     "console/": Cost(30, 1.25),
     "console/answers": Cost(60, 1.25),
     "console/browser": Cost(60, 1.25),

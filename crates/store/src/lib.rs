@@ -52,7 +52,6 @@ pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;
 pub use disk::{Space, block_buffer};
-pub use hedging::Hedges;
 pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;

@@ -75,6 +75,12 @@ fn the_best_log_is_passed_over_only_while_a_majority_is_left_without_it() {
 }
 
 #[test]
+fn known_issue_a_bare_majority_waits_for_its_best_log_though_that_voter_cannot_found() {
+    let best = Standing { missed_turns: 5, ..member(2, 3, Activity::Waiting, 20) };
+    assert_eq!(decision(&[member(1, 3, Activity::Waiting, 10), best], 0), Decision::Wait(Obstacle::Others));
+}
+
+#[test]
 fn an_operators_word_passes_over_no_voter_that_answers() {
     let best = Standing { missed_turns: 5, ..member(2, 3, Activity::Waiting, 20) };
     let members = [Standing { activity: Activity::Trusted, ..member(1, 3, Activity::Waiting, 10) }, best];

@@ -47,9 +47,6 @@ pub struct Options {
     /// Analysts' questions a second.
     #[arg(long, default_value_t = 300.0)]
     rate: f64,
-    /// Adds no ABI beside the funds.
-    #[arg(long)]
-    no_abi: bool,
 }
 
 /// The last node is killed halfway, and takes no questions.
@@ -78,9 +75,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         let add = async |client: &Client| {
             client.upload("/v1/abis", &[("name", format!("abi{run}"))], abi.clone().into()).await?.ok()
         };
-        if !options.no_abi {
-            within(ANSWER_LIMIT, "the ABI to be taken", || importer.nodes.ask(add)).await?;
-        }
+        within(ANSWER_LIMIT, "the ABI to be taken", || importer.nodes.ask(add)).await?;
         let kill = async {
             at(0.25).await;
             cluster.and_then(|cluster| cluster.nodes.last()).inspect(|node| node.process.kill());

@@ -209,6 +209,20 @@ fn the_tip_leaves_an_owner_that_stores_too_slowly_once_it_has_had_time_to_catch_
 }
 
 #[test]
+fn known_issue_an_owner_that_fetches_too_slowly_to_commit_keeps_the_tip_for_over_ten_seconds() {
+    let mut ledger = Fixture::with_ranges(&[64, 128]);
+    (0..2).for_each(|_| ledger.store_next());
+    ledger.acquire(Task::Tip);
+    let mut leader = Leader::new(ledger);
+    leader.pass(60.0, &NODES);
+    leader.ledger.settle_with_cuts(&[192]);
+    leader.pass(1.0, &NODES);
+    leader.edit = |heartbeat| heartbeat.progress = heartbeat.leases.iter().map(|&epoch| (epoch, 129)).collect();
+    leader.pass(15.0, &NODES);
+    assert_eq!(leader.tasks(), [Task::Tip]);
+}
+
+#[test]
 fn a_straggler_is_relieved_when_no_other_range_waits_and_its_successor_gets_longer() {
     let mut leader = busy();
     leader.pass(60.0, &NODES);
