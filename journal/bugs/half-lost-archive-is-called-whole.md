@@ -8,6 +8,8 @@
 
 **Fix.** If `set-archive` has to make the marker again beside a record, it leaves a note in the archive. A member that starts or has had a problem with the archive looks for that note, and so does whoever would call the archive whole. The first to find it has the cluster compare everything.
 
-**Cost.** `status` makes one more request to the archive, and one more read of the ledger. If `set-archive` is killed between the marker and the note, only `check` finds the damage.
+**Cost.** `status` makes one more request to the archive, and one more read of the ledger.
+
+**A second find.** I first wrote the note after the marker, and knew of the moment between them. An independent test of the fix, run by a model, had the bucket fail just there, and the second run of the command then left no note. It now comes first.
 
 **Test.** `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted`.

@@ -7,10 +7,13 @@ So every upgrade left such a notice, and a real loss could not be told from it.
 
 **Cause.** To the query log, a stop was the same as a kill.
 
-**Fix.** A stopping node archives its own streams. It then leaves one random note in the archive and on its disk, and the next process takes the archive's away. [The internals](../../docs/internals/query-log.md#an-orderly-stop) have the steps.
+**Fix.** A stopping node archives its own streams. It then leaves one note in the archive and on its disk, and the next process takes the archive's away. [The internals](../../docs/internals/query-log.md#an-orderly-stop) have the steps.
 
 A note at a clean stop had been [rejected before](restart-hides-older-disks.md), since an image of the stopped node has the note too. That is why it has a twin in the archive, which can be used only once.
-One hole was left in my first design. A process that cannot reach the archive would serve, its disk would go back, and the next process would find both notes. So a spool with a note keeps nothing until the twin is gone.
+One hole was left in my first design. A process that cannot reach the archive would serve, its disk would go back, and the next process would find both notes. So I had a spool with a note keep nothing until the twin was gone.
+
+An independent test of that fix, run by a model, broke it twice within ten minutes. Three of four voters no longer answered without the archive, since one was such a spool. And disks and an archive that were copied after a stop passed for the newest, although `set-archive` was told that they were older.
+Now every spool keeps what it is given, and the notes count only if all restarted nodes have one. A hidden loss then needs most voters to be restarted, each cut from the archive, and all put back to images of their stops. `--accept-older-copy` deletes the notes.
 
 | Also considered | Why not |
 |---|---|
@@ -18,7 +21,7 @@ One hole was left in my first design. A process that cannot reach the archive wo
 | `restore` refuses while marks show entries that are not archived | Nearly every real disaster leaves such marks, so the usual command would need an option |
 | Every new process keeps nothing until it has reached the archive | Nodes could not be restarted during an outage of the archive |
 
-**Cost.** A stop takes one round longer, and up to the limit of 25 s if the archive hangs unnoticed. If the archive goes away while a node is stopped, that node holds no entries until it is back.
+**Cost.** A stop takes one round longer, and up to the limit of 25 s if the archive hangs unnoticed. If disks and archive are all put back to a stop, and no command is told, the log no longer names that time. The guarantees already leave that fault out.
 
 **What stays.** Nodes that were killed together still name the time, and so does a restore. Their disks and the archive then look exactly as they would after a real loss, so no fix is possible. Both notices say which event they are about.
 

@@ -2,12 +2,14 @@
 //!
 //! A restarted node may be on an image of its disk. So a process that stops leaves the same [`Handover`] in the archive and
 //! in its spool, and every process deletes the archive's as it starts. One that finds both has the disk as the last process
-//! left it, and no other has had it since.
+//! left it, and no other that reached the archive has had it since.
 
 use crate::QueryLog;
 use crate::links::has_spool;
 use crate::round::RETRY_INTERVAL;
+use crate::spool::Spool;
 use anyhow::{Error, Result};
+use archive::Archive;
 use futures::future::join_all;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -15,11 +17,30 @@ use serde::{Deserialize, Serialize};
 /// The archive's folder, with an object for each node that has stopped.
 const HANDOVERS: &str = "stopped";
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Handover {
-    /// When the first of the processes started that have handed the spool to one another.
-    pub unbroken_since: Timestamp,
-    pub nonce: u64,
+/// A round notes each process within seconds, so a handover needs only the last few.
+const MOST_STARTS: usize = 8;
+
+/// When each of the processes started that have handed a spool to one another, the last first.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Handover(Vec<Timestamp>);
+
+impl Handover {
+    pub fn after(&self, started: Timestamp) -> Self {
+        Self([started].into_iter().chain(self.0.iter().copied()).take(MOST_STARTS).collect())
+    }
+
+    /// Whether the disk has not gone back since the process that `started` then.
+    pub fn comes_from(&self, started: Timestamp) -> bool {
+        self.0.contains(&started)
+    }
+}
+
+/// For an archive that is an older copy. The disks may be from the same moment, and would then pass for the newest.
+pub async fn forget_handovers(archive: &Archive) -> Result<()> {
+    for node in archive.list(HANDOVERS).await? {
+        archive.delete(&format!("{HANDOVERS}/{node}")).await?;
+    }
+    Ok(())
 }
 
 impl QueryLog {
@@ -30,11 +51,8 @@ impl QueryLog {
             return Ok(());
         }
         let archived = self.archive_own_entries().await;
-        let unbroken_since = self.on_disk(|spool| Ok(spool.close())).await.map_err(Error::msg)?;
-        let handover = Handover { unbroken_since, nonce: rand::random() };
-        // The archive is first, since a spool with a handover takes no lines until the archive can be reached.
+        let handover = self.on_disk(Spool::close).await.map_err(Error::msg)?;
         self.links.archive.put(&self.handover_name(), serde_json::to_vec(&handover)?.into()).await?;
-        self.on_disk(move |spool| spool.leave(&handover)).await.map_err(Error::msg)?;
         archived
     }
 
@@ -63,11 +81,10 @@ impl QueryLog {
             Err(archive::Error::Damaged { .. }) => Some(Default::default()),
             found => found?,
         };
-        if found.is_some() {
-            archive.delete(&name).await?;
-        }
-        let handover = found.and_then(|text| serde_json::from_slice(&text).ok());
-        self.on_disk(move |spool| spool.resume(handover)).await.map_err(Error::msg)
+        let Some(text) = found else { return Ok(()) };
+        archive.delete(&name).await?;
+        let handover = serde_json::from_slice(&text).unwrap_or_default();
+        self.on_disk(|spool| spool.resume(handover)).await.map_err(Error::msg)
     }
 
     fn handover_name(&self) -> String {

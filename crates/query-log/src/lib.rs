@@ -35,6 +35,7 @@ mod write;
 
 pub use archived::{Audit, archived_until, is_lack_of_copies, is_whole_in};
 pub use clock::ReadClock;
+pub use closing::forget_handovers;
 pub use collect::WAITS_FOR_ARCHIVE;
 pub use entry::Entry;
 pub use ledger::query_log::Loss;

@@ -79,8 +79,7 @@ pub(crate) struct Listing {
     pub made: Timestamp,
     /// When the process opened it.
     pub started: Timestamp,
-    /// The same, or earlier if the process has taken up a [`Handover`]. The disk has not gone back since.
-    pub unbroken_since: Timestamp,
+    pub taken_up: Handover,
     pub last_round: Option<LastRound>,
     pub has_legacy_files: bool,
 }
@@ -100,20 +99,13 @@ struct OpenCopy {
     used: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    /// While the archive may have this handover too, a later process on an image of the disk could take it up.
-    Resuming(Handover),
-    Open,
-    Closed,
-}
-
 pub(crate) struct Spool {
     pub dir: PathBuf,
     started: Timestamp,
-    unbroken_since: Mutex<Timestamp>,
+    /// The one that this process has taken up, or else an empty one.
+    taken_up: Mutex<Handover>,
     /// Whoever adds a line or a mark holds it meanwhile.
-    phase: RwLock<Phase>,
+    is_closed: RwLock<bool>,
     gauge: Gauge,
     /// A disk hangs if one sync takes so long.
     timeout: Duration,
@@ -132,26 +124,11 @@ pub(crate) struct Spool {
 impl Spool {
     pub fn open(dir: PathBuf, gauge: Gauge, timeout: Duration) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
-        let (unsaved, open, jobs, has_failed_sync, was_full) = Default::default();
+        let (taken_up, is_closed, unsaved, open, jobs, has_failed_sync, was_full) = Default::default();
         let started = Timestamp::now();
-        let (unbroken_since, phase) = (started.into(), Phase::Open.into());
-        let spool = Self {
-            dir,
-            started,
-            unbroken_since,
-            phase,
-            gauge,
-            timeout,
-            unsaved,
-            open,
-            jobs,
-            has_failed_sync,
-            was_full,
-        };
+        let spool =
+            Self { dir, started, taken_up, is_closed, gauge, timeout, unsaved, open, jobs, has_failed_sync, was_full };
         spool.made().ok();
-        if let Ok(Some(handover)) = spool.read_note(HANDOVER_FILE) {
-            *spool.phase.write() = Phase::Resuming(handover);
-        }
         Ok(Arc::new(spool))
     }
 
@@ -165,33 +142,25 @@ impl Spool {
         file_names(dir).is_ok_and(|names| names == [LAST_ROUND_FILE])
     }
 
-    /// Takes lines from now on. `archived` is the handover that has just been deleted from the archive.
-    pub fn resume(&self, archived: Option<Handover>) -> io::Result<()> {
-        let mut phase = self.phase.write();
-        let Phase::Resuming(own) = *phase else { return Ok(()) };
-        if archived == Some(own) {
-            *self.unbroken_since.lock() = own.unbroken_since;
+    /// `archived` is the handover that has just been deleted from the archive.
+    pub fn resume(&self, archived: Handover) -> io::Result<()> {
+        if self.read_note(HANDOVER_FILE)?.as_ref() == Some(&archived) {
+            *self.taken_up.lock() = archived;
         }
-        *phase = Phase::Open;
         unless_absent(fs::remove_file(self.dir.join(HANDOVER_FILE))).map(drop)
     }
 
-    /// Takes no more lines or marks. Returns the time since which the disk has not gone back.
-    pub fn close(&self) -> Timestamp {
-        *self.phase.write() = Phase::Closed;
-        *self.unbroken_since.lock()
+    /// Takes no more lines or marks, and leaves a handover.
+    pub fn close(&self) -> io::Result<Handover> {
+        *self.is_closed.write() = true;
+        let handover = self.taken_up.lock().after(self.started);
+        self.write_note(HANDOVER_FILE, &handover).map(|()| handover)
     }
 
-    pub fn leave(&self, handover: &Handover) -> io::Result<()> {
-        self.write_note(HANDOVER_FILE, handover)
-    }
-
-    fn while_open(&self) -> io::Result<RwLockReadGuard<'_, Phase>> {
-        match self.phase.read() {
-            phase if *phase == Phase::Open => Ok(phase),
-            phase if *phase == Phase::Closed => Err(io::Error::other("the node is stopping")),
-            _ => Err(io::Error::other("the node has not reached the archive since its start")),
-        }
+    fn while_open(&self) -> io::Result<RwLockReadGuard<'_, bool>> {
+        Some(self.is_closed.read())
+            .filter(|is_closed| !**is_closed)
+            .ok_or_else(|| io::Error::other("the node is stopping"))
     }
 
     /// A folder that does not say is new. A full disk can still be listed, and saves the time once it has room.
@@ -367,8 +336,8 @@ impl Spool {
         }
         let (made, last_round) = (self.made()?, self.last_round()?);
         let has_legacy_files = !crate::legacy::spool_files(&self.dir)?.is_empty();
-        let (started, unbroken_since) = (self.started, *self.unbroken_since.lock());
-        Ok(Listing { copies, made, started, unbroken_since, last_round, has_legacy_files })
+        let (started, taken_up) = (self.started, self.taken_up.lock().clone());
+        Ok(Listing { copies, made, started, taken_up, last_round, has_legacy_files })
     }
 
     pub fn read(&self, stream: StreamId, range: Range<u64>) -> io::Result<Bytes> {

@@ -2,7 +2,6 @@
 //!
 //! A node that has restarted may be on an image of its disk, which looks just as if it had lost power when that was
 //! taken. So if all who could know of an entry have restarted or are silent, the log cannot be sure that it has every one.
-//! A restart after an orderly stop does not count, since `closing` shows that the disk has not gone back.
 
 use crate::roster::is_quorum;
 use jiff::Timestamp;
@@ -10,7 +9,7 @@ use ledger::{NodeName, Voters};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// When each node's process started, or the first of those that handed its spool to one another.
+/// When each node's process started.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Starts(pub BTreeMap<NodeName, Timestamp>);
 

@@ -56,10 +56,8 @@ pub async fn arrive(
             bail!("{error}. It must be there to be told of the move. If it is gone for good, give --accept-older-copy");
         }
     }
+    Record::note_lost_marker(new).await?;
     new.establish().await?;
-    if is_empty && has_record(new).await? {
-        new.note_remade().await?;
-    }
     let copies = Copies::of(new, key, earlier, accepts_older).unused(Some(cluster)).await?;
     if is_empty {
         Record::reserve(new, cluster).await?;
@@ -68,6 +66,7 @@ pub async fn arrive(
         copy.note_move(new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
     }
     if consent.accept_older_copy && !is_empty {
+        query_log::forget_handovers(new).await?;
         Record::note_cut_short(new).await?;
     }
     Ok(new.note_arrival().await?)

@@ -166,7 +166,13 @@ impl Survey {
 
     /// Brings `starts` up to date, and says whether the nodes that have restarted may have answered unknown to the others.
     pub fn note_starts(&self, starts: &mut Starts) -> bool {
-        starts.update(&self.voters, self.starts(), &self.nodes)
+        // A process that is cut from the archive leaves its handover there, and an image of its disk could take that up.
+        // It has then answered only with nodes that had none, so handovers count only if every restarted node has one.
+        let is_handed_over = |(node, it): (&NodeName, &Listing)| {
+            starts.0.get(node).is_none_or(|&known| known == it.started || it.taken_up.comes_from(known))
+        };
+        let are_handed_over = self.listings.iter().all(is_handed_over);
+        starts.update(&self.voters, self.starts(), &self.nodes) && !are_handed_over
     }
 
     /// The same without the archive's books.
@@ -175,12 +181,12 @@ impl Survey {
     }
 
     fn starts(&self) -> Starts {
-        Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.unbroken_since)).collect())
+        Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.started)).collect())
     }
 
     /// Whether a holder of a stream that was `opened` then has restarted since.
     pub fn has_restarted(&self, node: &NodeName, opened: Timestamp, starts: &Starts) -> bool {
-        self.listings.get(node).is_some_and(|it| it.started >= opened || starts.differs(node, it.unbroken_since))
+        self.listings.get(node).is_some_and(|it| it.started >= opened || starts.differs(node, it.started))
     }
 
     pub fn migrating(&self) -> Vec<NodeName> {

@@ -1,6 +1,6 @@
 //! What an orderly stop leaves in the archive, and which restarts then name no loss.
 
-use crate::rig::{BACK_TO_IMAGE, Cluster, covers, eventually};
+use crate::rig::{BACK_TO_IMAGE, Cluster, covers};
 use anyhow::Result;
 use archive::Fault;
 use futures::future::try_join_all;
@@ -98,17 +98,30 @@ async fn disks_that_go_back_to_an_orderly_stop_or_to_before_it_are_doubted() -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_spool_keeps_nothing_while_its_handover_is_in_the_archive() -> Result<()> {
+async fn a_node_that_restarts_without_the_archive_holds_entries_and_its_image_is_doubted_with_anothers() -> Result<()> {
     let mut cluster = Cluster::of(3).await?;
     cluster.log(1).close().await?;
-    cluster.ask(0, "after the stop").await?;
     cluster.stop(1).await;
+    cluster.take_images(0..2)?;
+    cluster.archive.set(Fault::Gone);
     cluster.start(1).await?;
-    cluster.ask(1, "after the start").await?;
-    assert!(cluster.copies(1).is_empty() && cluster.witnessed(1).is_empty());
+    cluster.cut(0, &[2]);
+    let asked = Timestamp::now();
+    cluster.ask(0, "gone").await?;
+    cluster.restart(0..2, BACK_TO_IMAGE).await?;
+    cluster.archive.set(Fault::None);
+    cluster.log(1).resume().await;
+    let (requests, losses) = read(&cluster).await?;
+    assert!(requests.is_empty() && losses.iter().any(|loss| covers(loss, asked)), "{requests:?} {losses:?}");
+    Ok(())
+}
 
-    cluster.maintain(1);
-    let is_kept = async || cluster.ask(1, "resumed").await.is_ok() && cluster.holders("resumed").contains(&1);
-    eventually("a copy", is_kept).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_on_an_older_copy_of_the_archive_is_doubted_though_the_disks_are_as_old() -> Result<()> {
+    let mut cluster = Cluster::of(3).await?;
+    stop_all_in_good_order(&mut cluster).await?;
+    query_log::forget_handovers(&cluster.archive.archive()).await?;
+    start_all(&mut cluster).await?;
+    assert!(read(&cluster).await?.1.iter().any(Loss::is_restart_gap));
     Ok(())
 }
