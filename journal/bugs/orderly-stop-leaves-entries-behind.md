@@ -21,7 +21,7 @@ Now every spool keeps what it is given, and the notes count only if all restarte
 | `restore` refuses while marks show entries that are not archived | Nearly every real disaster leaves such marks, so the usual command would need an option |
 | Every new process keeps nothing until it has reached the archive | Nodes could not be restarted during an outage of the archive |
 
-**Cost.** A stop takes one round longer, and up to the limit of 25 s if the archive hangs unnoticed. If disks and archive are all put back to a stop, and no command is told, the log no longer names that time. The guarantees already leave that fault out.
+**Cost.** A stop takes one round longer, and up to the limit of 26 s if the archive hangs. I first skipped the round if the archive had a problem, and a model's review showed that one slow request was enough for that. If disks and archive are all put back to a stop, and no command is told, the log no longer names that time. The guarantees already leave that fault out.
 
 **What stays.** Nodes that were killed together still name the time, and so does a restore. Their disks and the archive then look exactly as they would after a real loss, so no fix is possible. Both notices say which event they are about.
 

@@ -46,8 +46,7 @@ pub async fn forget_handovers(archive: &Archive) -> Result<()> {
 impl QueryLog {
     /// Archives this node's entries, and hands its spool over. It takes no more lines, so call it after the last answer.
     pub async fn close(&self) -> Result<()> {
-        let has_spool = self.links.ledger.view().nodes.get(self.links.name()).is_some_and(has_spool);
-        if !has_spool || self.has_archive_trouble() {
+        if !self.links.ledger.view().nodes.get(self.links.name()).is_some_and(has_spool) {
             return Ok(());
         }
         let archived = self.archive_own_entries().await;

@@ -36,6 +36,10 @@ async fn nodes_that_stop_in_good_order_leave_no_entry_for_a_restore_to_miss() ->
         for nth in 0..3 {
             old.ask_and_mark(nth, &format!("on n{nth}")).await?;
         }
+        // A request that has just failed is no reason not to try.
+        old.archive.set(Fault::Gone);
+        assert!(try_join_all((0..3).map(|nth| old.log(nth).collect())).await.is_err());
+        old.archive.set(Fault::None);
         if are_together {
             stop_all_in_good_order(&mut old).await?;
         } else {
