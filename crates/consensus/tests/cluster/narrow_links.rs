@@ -140,19 +140,21 @@ fn a_mirror_that_gets_no_state_is_named_and_registers_once() {
 
 #[test]
 fn mirrors_leave_a_member_that_hears_its_leader_and_is_behind() {
-    let (mut cluster, _relays, links) = narrow(3);
-    let mirrors = Vec::from_iter((0..6).map(|_| cluster.add(false)));
-    cluster.start_all(mirrors.iter().copied());
-    cluster.await_registered();
-    // On a starved machine the choked member may be elected, and would never get the import.
-    eventually("a leader with the import, beside a choked member", || {
+    // On a starved machine the choked member may be elected, and then nobody is behind.
+    let (cluster, mirrors, behind, _relays) = eventually("a leader with the import, beside a choked member", || {
+        let (mut cluster, relays, links) = narrow(3);
+        let mirrors = Vec::from_iter((0..6).map(|_| cluster.add(false)));
+        cluster.start_all(mirrors.iter().copied());
+        cluster.await_registered();
         let leader = cluster.leader();
-        links.iter().enumerate().for_each(|(n, link)| link.is_choked.store(n == (leader + 1) % 3, Ordering::Relaxed));
+        let behind = (leader + 1) % 3;
+        links[behind].is_choked.store(true, Ordering::Relaxed);
         cluster.node(leader).block_on(cluster.node(leader).ledger.submit(import_of(10_000))).ok();
-        has_import(&cluster, leader)
+        has_import(&cluster, leader).map(|()| (cluster, mirrors, behind, relays))
     });
     // Nobody reads through them.
     mirrors.iter().for_each(|&n| eventually("each mirror to have it", || has_import(&cluster, n)));
+    assert!(has_import(&cluster, behind).is_none());
 }
 
 #[test]

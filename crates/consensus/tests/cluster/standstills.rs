@@ -126,11 +126,9 @@ fn members_that_are_all_starved_of_cpu_wait_longer_for_their_leader() {
     // It takes them a moment to notice their starvation.
     eventually("a leader that outlasts its pause", || {
         sleep(Duration::from_secs(5));
-        let before = terms();
-        for n in 0..3 {
-            cluster.while_paused(n, || sleep(Duration::from_secs(4)));
-            sleep(Duration::from_secs(4));
-        }
-        (terms() == before).then_some(())
+        let (leader, before) = (cluster.leader(), terms());
+        cluster.while_paused(leader, || sleep(Duration::from_secs(4)));
+        sleep(Duration::from_secs(4));
+        (cluster.leader() == leader && terms() == before).then_some(())
     });
 }

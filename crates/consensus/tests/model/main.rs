@@ -332,6 +332,7 @@ fn whoever_is_passed_over_nothing_is_lost_and_a_member_that_does_nothing_holds_u
     let checked = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT, IDLER];
     Cluster::of(3, 2, budget(2, 1, 1), checked).with_images().with_missed_turns().assert_holds();
     Cluster::of(5, 2, budget(3, 0, 0), &[NO_COMMIT_LOST, IDLER]).assert_holds();
+    Cluster::of(5, 2, budget(3, 0, 0), &[NO_COMMIT_LOST]).with_missed_turns().assert_holds();
     Cluster::of(3, 3, budget(3, 1, 1), &[NO_COMMIT_LOST]).with_missed_turns().assert_holds();
     Cluster::of(3, 2, with_a_move(1, 0, 1), SAFE).with_missed_turns().assert_holds();
 }

@@ -91,7 +91,8 @@ async fn holders_probe_their_own_runs_and_silent_ones_are_gone_round() {
     let cluster = Cluster::located(|_| ()).await;
     let holders = &cluster.nodes[1..];
     let sql = |wallet| format!("select count(*) from transfers where sender = '{wallet}' or recipient = '{wallet}'");
-    let expected = cluster.rows(&sql(ALICE)).await;
+    let expected = Cluster::new().await.rows(&sql(BOB)).await;
+    assert_eq!(cluster.rows(&sql(ALICE)).await, expected);
     assert!(holders.iter().any(|node| node.disk.reads.load(SeqCst) > 0));
     let _stalled = (holders[0].disk.stall.write().await, holders[1].disk.stall.write().await);
     assert_eq!((cluster.rows(&sql(BOB)).await, segments_read(&cluster, &sql(BOB)).await), (expected, 2));
