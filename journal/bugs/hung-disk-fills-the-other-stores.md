@@ -14,3 +14,8 @@ Having the collector and repair drop their views would have mended two holders. 
 **Cost.** On a node whose disk is full or has failed, a query of over 30 s can fail if its files are replaced meanwhile.
 
 **Tests.** `an_old_view_on_a_node_whose_disk_hangs_holds_files_back_no_longer_than_a_dead_nodes` and `an_old_view_on_a_sound_node_outlasts_the_longest_query_and_does_not_count_for_ever`. They show the leader's part, with no real disk.
+
+## A second find
+
+An independent test of the fix, run by a model, hung the disk of a store that was being drained, and of a node with no store. Neither gets a timed write, so both still said that they took writes, and their views counted for 15 minutes or more.
+A node now also says that it takes no writes while the disk of its ledger or its query log hangs. The test is `a_node_with_any_hung_disk_says_that_it_takes_no_writes`.

@@ -8,6 +8,8 @@
 
 **Fix.** The option now covers that case. The refusal names both ways out, and what each gives up. A dispute that only the backup has is kept.
 
+An independent test of that fix, run by a model, then saw W go below the backup's behind an endpoint that lagged. A backup's checkpoint had been taken only in a dispute, since it could not be newer than the archive. It is now taken in that case too.
+
 **What stays.** No restore takes the lists from the backup and the query log from the copy.
 
 **Test.** `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log`.

@@ -45,6 +45,7 @@ struct Current {
     leases: BTreeMap<Epoch, Option<Height>>,
     unwritable: bool,
     has_failed_sync: bool,
+    has_hung_disk: bool,
     is_cut_from_leader: bool,
     is_stopping: bool,
     problems: BTreeMap<String, String>,
@@ -73,6 +74,11 @@ impl Vitals {
 
     pub fn set_writable(&self, writable: bool) {
         self.current.lock().unwritable = !writable;
+    }
+
+    /// For the disk of its ledger or of its query log. Its store may get no write that would show it.
+    pub fn set_disk_hung(&self, is_hung: bool) {
+        self.current.lock().has_hung_disk = is_hung;
     }
 
     /// Notes that a sync of the ledger's files or the query log's has failed. The node then takes no copies for as long as it runs.
@@ -150,7 +156,7 @@ impl Vitals {
             incarnation: current.incarnation,
             leases: current.leases.keys().copied().collect(),
             progress: current.leases.iter().filter_map(|(&epoch, &reached)| Some((epoch, reached?))).collect(),
-            writable: !current.unwritable && !current.has_failed_sync,
+            writable: !current.unwritable && !current.has_failed_sync && !current.has_hung_disk,
             problems: current.problems.values().cloned().collect(),
             source: current.source.clone(),
             complaints: current.complaints.iter().cloned().collect(),

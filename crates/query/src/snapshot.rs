@@ -42,7 +42,14 @@ impl Snapshot {
         ask: Ask,
     ) -> Result<Self, QueryError> {
         let versions @ (.., decoder_version) = ask.versions(&view)?;
-        let decoder = Decoder::of(&view.decoders, decoder_version).map_err(QueryError::unavailable)?;
+        let decoder = if decoder_version == view.decoders.active {
+            Decoder::of(&view.decoders, decoder_version)
+        } else {
+            // It may have to be built again, behind those of others.
+            let decoders = view.decoders.clone();
+            store::blocking(move || Decoder::of(&decoders, decoder_version)).await
+        };
+        let decoder = decoder.map_err(QueryError::unavailable)?;
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
         let stamp = match &bound {
             Ok(bound) => Stamp { is_final: false, ..bound.stamp() },

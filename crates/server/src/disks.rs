@@ -27,6 +27,7 @@ pub async fn report(node: &Node) -> ! {
             ("ledger", node.ledger.disk_stall(), node.ledger.is_disk_hung()),
             ("query log", query_log, query_log > HUNG),
         ];
+        vitals.set_disk_hung(disks.iter().any(|&(.., is_hung)| is_hung));
         let (now, mut is_slow) = (Instant::now(), false);
         for ((what, stall, is_hung), slow_writes) in disks.into_iter().zip(&mut slow_writes) {
             let problem = is_hung.then(|| format!("the disk of its {what} hangs"));

@@ -29,9 +29,10 @@ impl Predecessor {
         store.check_reads()?;
         let genesis = &mut backup.genesis;
         // The archive may lack the page with the very last checkpoint below a dispute. Any other backup's checkpoint adds
-        // nothing, and may be of a branch that has fallen since.
-        let saved = self.backup.as_ref().map(|it| &it.genesis);
-        if let Some(saved) = saved.filter(|it| it.conflict.is_some() && it.conflict == genesis.conflict) {
+        // nothing unless it is newer than the archive, and may be of a branch that has fallen since.
+        let saved = self.backup.as_ref().map(|it| &it.genesis).filter(|it| it.conflict == genesis.conflict);
+        let is_newer = self.is_older_than_backup(state);
+        if let Some(saved) = saved.filter(|it| it.conflict.is_some() || (is_newer && it.chain == genesis.chain)) {
             genesis.issued = [genesis.issued, saved.issued].into_iter().flatten().max_by_key(|issued| issued.height);
         }
         let access = &mut genesis.access;
@@ -90,7 +91,7 @@ impl Predecessor {
         ensure!(
             self.may_be_older || !self.is_older_than_backup(&record.state),
             "the archive {} is older than the backup. --accept-older-copy takes its blocks and its query log, and gives up \
-             the backup's later changes",
+             the backup's later changes. It needs --accept-missing-blocks too",
             self.location
         );
         let unrecorded = self.backup.as_ref().and_then(|backup| backup.unrecorded_dispute(&record.state));

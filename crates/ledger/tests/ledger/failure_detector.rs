@@ -352,3 +352,14 @@ fn complaints_never_leave_the_stores_of_one_zone_as_the_last_that_take_writes() 
     leader.pass(10.0, &["a", "b", "c", "west", "north"]);
     assert_eq!(leader.writable(), ["a", "b", "c", "west"]);
 }
+
+#[test]
+fn a_node_with_any_hung_disk_says_that_it_takes_no_writes() {
+    let vitals = ledger::Vitals::new("a".into());
+    let is_writable = |is_hung| {
+        vitals.set_disk_hung(is_hung);
+        vitals.set_writable(true);
+        vitals.heartbeat(ledger::Revision(0)).writable
+    };
+    assert_eq!([true, false].map(is_writable), [false, true]);
+}
