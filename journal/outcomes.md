@@ -63,6 +63,14 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Spilled files and earlier decoders had no owner](bugs/spilling-and-old-decoders-had-no-owner.md) | Fixed, except on the stores that run a query's parts under an earlier decoder | | `one_users_spilled_files_leave_room_for_anothers` |
 | [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
+| [An owner of the tip on a narrow link holds W](bugs/narrow-tip-owner-holds-w.md) | Open. No fix has been tried | | `known_issue_an_owner_that_fetches_too_slowly_to_commit_keeps_the_tip_for_over_ten_seconds` |
+| [Open transactions leave a stop no time for the query log](bugs/open-transactions-leave-the-stop-no-time.md) | Open. No fix has been tried | | None |
+| [A bare majority waits for a voter that cannot found](bugs/best-voter-blocks-every-start.md) | Open | | `known_issue_a_bare_majority_waits_for_its_best_log_though_that_voter_cannot_found` |
+| [A restarted spool was no witness without the archive, and its handover outlived an older copy](bugs/orderly-stop-leaves-entries-behind.md) | Fixed before any release had it | | `a_node_that_restarts_without_the_archive_holds_entries_and_its_image_is_doubted_with_anothers` |
+| [A repeated `set-archive` began no repair](bugs/half-lost-archive-is-called-whole.md) | Fixed | | `the_loss_of_a_marker_is_noted_before_that_is_made_again` |
+| [An older copy ignored a newer backup's W](bugs/older-copy-is-refused-with-the-latest-backup.md) | Fixed before any release had it | | `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log` |
+| [Earlier decoders held up other users](bugs/abis-within-their-limits-end-nodes.md) | Fixed before any release had it | | `earlier_versions_neither_push_out_the_active_one_nor_hold_it_up` |
+| [A hung disk that got no writes still filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `a_node_with_any_hung_disk_says_that_it_takes_no_writes` |
 
 ### Backfill, large clusters, and the third test of backups
 
