@@ -67,7 +67,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Open transactions leave a stop no time for the query log](bugs/open-transactions-leave-the-stop-no-time.md) | Open. No fix has been tried | | None |
 | [A bare majority waits for a voter that cannot found](bugs/best-voter-blocks-every-start.md) | Open | | `known_issue_a_bare_majority_waits_for_its_best_log_though_that_voter_cannot_found` |
 | [A restarted spool was no witness without the archive, and its handover outlived an older copy](bugs/orderly-stop-leaves-entries-behind.md) | Fixed before any release had it | | `a_node_that_restarts_without_the_archive_holds_entries_and_its_image_is_doubted_with_anothers` |
-| [A repeated `set-archive` began no repair](bugs/half-lost-archive-is-called-whole.md) | Fixed | | `the_loss_of_a_marker_is_noted_before_that_is_made_again` |
+| [A repeated `set-archive` began no repair](bugs/half-lost-archive-is-called-whole.md) | Fixed | | `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted` |
 | [An older copy ignored a newer backup's W](bugs/older-copy-is-refused-with-the-latest-backup.md) | Fixed before any release had it | | `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log` |
 | [Earlier decoders held up other users](bugs/abis-within-their-limits-end-nodes.md) | Fixed before any release had it | | `earlier_versions_neither_push_out_the_active_one_nor_hold_it_up` |
 | [A hung disk that got no writes still filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `a_node_with_any_hung_disk_says_that_it_takes_no_writes` |

@@ -10,6 +10,8 @@
 
 **Cost.** `status` makes one more request to the archive, and one more read of the ledger.
 
-**A second find.** I first wrote the note after the marker, and knew of the moment between them. An independent test of the fix, run by a model, had the bucket fail just there, and the second run of the command then left no note. It now comes first.
+**A second find.** I first wrote the note after the marker, and knew of the moment between them. An independent test of the fix, run by a model, had the bucket fail just there, and the second run of the command then left no note.
+
+I then wrote the note before the marker, and eleven tests failed: a folder with no marker cannot be opened at all, which is what keeps nodes off a place that is not mounted. Now every `set-archive` that keeps the place leaves the note, so a second run does too.
 
 **Test.** `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted`.

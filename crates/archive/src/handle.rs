@@ -193,7 +193,7 @@ impl Archive {
 
     /// The last parts of the objects and folders that are directly in `folder`, sorted.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let page = |from| self.list_page(folder, from);
+        let page = |from| self.request(Aspect::Reads, self.0.storage.list(checked(folder), from));
         let Page { mut names, mut next } = page(None).await?;
         while next.is_some() {
             let more = page(next).await?;
@@ -203,10 +203,6 @@ impl Archive {
         self.identify().await?;
         names.sort();
         Ok(names)
-    }
-
-    pub(crate) async fn list_page(&self, folder: &str, from: Option<String>) -> Result<Page> {
-        self.request(Aspect::Reads, self.0.storage.list(checked(folder), from)).await
     }
 
     pub(crate) fn key(&self) -> &Key {

@@ -26,13 +26,9 @@ impl Archive {
         self.delete(MOVED_TO).await
     }
 
-    /// Leaves a note if it has lost its marker and still has something in `folder`. It may then have lost any other object,
-    /// though its newest are there. Call this before the marker is made again, since nothing shows it afterwards.
-    pub async fn note_remade(&self, folder: &str) -> Result<()> {
-        if !self.is_established().await? && !self.list_page(folder, None).await?.names.is_empty() {
-            self.put_sealed(REMADE, Default::default()).await?;
-        }
-        Ok(())
+    /// It may have lost its marker, and so any other object, though its newest are there.
+    pub async fn note_remade(&self) -> Result<()> {
+        self.put(REMADE, Default::default()).await
     }
 
     /// Whether the cluster has yet to heed that note.

@@ -56,8 +56,12 @@ pub async fn arrive(
             bail!("{error}. It must be there to be told of the move. If it is gone for good, give --accept-older-copy");
         }
     }
-    Record::note_lost_marker(new).await?;
     new.establish().await?;
+    // An earlier run may have made the marker again, and failed before this.
+    let stays = earlier.as_ref().is_some_and(|it| it.to_string() == new.location());
+    if (is_empty || stays) && has_record(new).await? {
+        new.note_remade().await?;
+    }
     let copies = Copies::of(new, key, earlier, accepts_older).unused(Some(cluster)).await?;
     if is_empty {
         Record::reserve(new, cluster).await?;

@@ -38,20 +38,6 @@ async fn a_store_that_ignores_conditional_writes_gets_no_entry_and_becomes_no_ar
     Ok(())
 }
 
-#[tokio::test]
-async fn the_loss_of_a_marker_is_noted_before_that_is_made_again() -> Result<()> {
-    let memory = Memory::new();
-    memory.archive().put("record/1", "one".into()).await?;
-    memory.archive().note_remade("record").await?;
-    memory.remove("ledgerproof-archive");
-    memory.archive().note_remade("empty").await?;
-    assert!(!memory.contains("remade"));
-    memory.archive().note_remade("record").await?;
-    memory.archive().establish().await?;
-    assert!(memory.archive().is_remade().await?);
-    Ok(())
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_slow_archive_is_named_and_one_that_hangs_is_given_up() -> Result<()> {
     let memory = Memory::new();

@@ -1,6 +1,6 @@
 //! The record as `restore` uses it, with no cluster running.
 
-use super::{CUT_SHORT, ENTRIES, Entry, Header, RecordLog, apply, closing, refused};
+use super::{CUT_SHORT, Entry, Header, RecordLog, apply, closing, refused};
 use archive::{Archive, Error, Position, Result};
 use ledger::{Generation, Genesis, Mark, State};
 use std::collections::BTreeSet;
@@ -48,11 +48,6 @@ impl Record {
         let noted = RecordLog::new(archive).text_of(CUT_SHORT).await?.and_then(|last| last.parse().ok());
         // The entries that stop a cluster add nothing to its state.
         Ok(noted.is_some_and(|last| (self.state.record.head.number..=self.position.number).contains(&last)))
-    }
-
-    /// Has the cluster compare everything, if `archive` has a record and has lost its marker.
-    pub async fn note_lost_marker(archive: &Archive) -> Result<()> {
-        archive.note_remade(ENTRIES).await
     }
 
     /// The number of the last entry in `archive`, sound or not, or 0.

@@ -113,6 +113,11 @@ async fn the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_
     run(&mut set_archive(&it.world.turn.site, &it.location))?;
     until_vouched_for(&it).await?;
     assert!(oldest.exists());
+    // As if a first run had got no further than the marker.
+    fs::remove_file(&oldest)?;
+    run(&mut set_archive(&it.world.turn.site, &it.location))?;
+    until_vouched_for(&it).await?;
+    assert!(oldest.exists());
     samples.assert_restored(&it).await
 }
 
