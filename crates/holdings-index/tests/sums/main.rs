@@ -454,6 +454,7 @@ async fn a_lost_file_is_summed_directly_until_it_has_been_built_again() {
     trial.store.memory.lose(lost);
     // Only the funds that the file has are summed directly.
     let due = funds.iter().map(|fund| Vec::from_iter(is_in(&lost, fund).then_some(extent.span))).collect_vec();
+    assert_eq!(due, [vec![extent.span], vec![]]);
     assert_eq!(trial.compare(3, &funds, extent).await, due);
     for copy in trial.view().files.get(lost).unwrap().copies.clone() {
         let copies = vec![(lost, copy.name)];

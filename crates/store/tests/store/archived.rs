@@ -344,7 +344,8 @@ async fn reads_do_not_queue_behind_those_that_hang_in_the_bucket() {
     assert!(first.as_ref().is_err_and(|error| error.to_string().ends_with("is slow")), "{first:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// It has one thread, so that no read goes on while those that have ended wait to be counted.
+#[tokio::test]
 async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
     let (bucket, bytes) = (Memory::new(), noise(2 * BYTES));
     let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
@@ -352,11 +353,16 @@ async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
     until("it is evicted", || cluster.file(id).copies.is_empty()).await;
     bucket.set(Fault::Narrow(7 * bytes.len() as u32));
     let (file, began, read_before) = (cluster.file(id), std::time::Instant::now(), bucket.bytes_read());
-    let read = async |_| (cluster.store("n1").read_all(&file).await, bucket.bytes_read() - read_before);
-    let (reads, begun): (Vec<_>, Vec<_>) = futures::future::join_all((0..13 * 8).map(read)).await.into_iter().unzip();
+    let finished = std::cell::Cell::new(0);
+    let read = async |_| {
+        let read = cluster.store("n1").read_all(&file).await;
+        (read, bucket.bytes_read() - read_before - finished.replace(finished.get() + bytes.len()))
+    };
+    let (reads, under_way): (Vec<_>, Vec<_>) =
+        futures::future::join_all((0..13 * 8).map(read)).await.into_iter().unzip();
     assert!(reads.into_iter().all(|read| read.unwrap() == bytes));
     assert!(began.elapsed() >= Duration::from_secs(13));
-    assert!(begun.iter().min() <= Some(&(8 * bytes.len())), "only eight may be under way at once");
+    assert!(under_way.iter().all(|&it| it <= 8 * bytes.len()), "only eight may be under way at once: {under_way:?}");
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use store::{Chore, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// What fills a large packet.
 const FULL_BYTES: usize = 8 << 10;
@@ -55,8 +55,29 @@ async fn a_write_over_a_narrow_link_takes_as_long_as_it_needs() {
     assert_eq!(write(&cluster, 7_000_000).await.unwrap().copies.len(), 3);
 }
 
+/// Ends once the process has stood still for a second.
+async fn until_stalled() {
+    let mut last = Instant::now();
+    while std::mem::replace(&mut last, Instant::now()).elapsed() < Duration::from_secs(1) {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload() {
+    // On a starved machine a write may really stand still, and is then rightly given up.
+    for _ in 0..5 {
+        let stall = tokio::spawn(until_stalled());
+        if are_slow_writes_archived().await {
+            return;
+        }
+        let has_stalled = tokio::time::timeout(Duration::from_secs(1), stall).await.is_ok();
+        assert!(has_stalled, "a write that advanced was given up");
+    }
+    panic!("a write was given up in every cluster");
+}
+
+async fn are_slow_writes_archived() -> bool {
     let folder = Memory::like_a_folder();
     let archive = folder.archive();
     let cluster = Cluster::with(&["n1", "n2", "n3"], move |config| config.archive = Some(archive.clone())).await;
@@ -68,14 +89,15 @@ async fn a_slow_write_to_a_folder_is_finished_and_not_left_to_a_later_upload() {
         let files = cluster.store("n1").put(vec![(grant.next_name(), noise(bytes))], Priority::Bulk).await;
         files.unwrap()[0].archived.is_some()
     };
-    // On a starved machine a write may really stand still, and is then rightly given up.
-    tokio::time::timeout(PATIENCE, async { while !is_archived(40_000_000).await {} }).await.unwrap();
+    if !is_archived(40_000_000).await {
+        return false;
+    }
 
     // A write that crawls does not make the next pass the folder over.
     folder.set(Fault::Narrow(200_000));
     tokio::time::timeout(PATIENCE, async { while !is_archived(512 << 10).await {} }).await.unwrap();
     folder.set(Fault::None);
-    assert!(is_archived(512 << 10).await);
+    is_archived(512 << 10).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

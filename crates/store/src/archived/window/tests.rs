@@ -102,3 +102,59 @@ async fn it_narrows_when_it_is_idle_and_widens_for_a_bucket_that_has_only_become
         assert_eq!(slots.iter().flatten().count(), 8);
     }
 }
+
+/// So many `nodes` refill for a minute, and each makes a look-up after every `pause`. It gives the median time of the
+/// look-ups, and the refill's requests that were served.
+async fn refill(nodes: usize, pause: Duration, request: impl AsyncFn(Lane)) -> (Duration, u32) {
+    let (served, times) = (Cell::new(0), Mutex::new(Vec::new()));
+    let node = async |_| {
+        let window = Arc::<Window>::default();
+        let read = async |lane, bytes| {
+            let slot = window.slot(lane, None, bytes).await;
+            request(lane).await;
+            slot.note_reply();
+        };
+        let fetch = async |_| loop {
+            read(Lane::Refill, *REQUEST_BYTES.end()).await;
+            served.update(|it| it + 1);
+        };
+        let ask = async {
+            loop {
+                sleep(pause).await;
+                let begun = Instant::now();
+                read(Lane::LookUp, CHUNK).await;
+                times.lock().push(begun.elapsed());
+            }
+        };
+        timeout(MINUTE, join(join_all((0..16).map(fetch)), ask)).await.ok();
+    };
+    join_all((0..nodes).map(node)).await;
+    let mut times = times.into_inner();
+    times.sort();
+    (times.get(times.len() / 2).copied().unwrap_or_default(), served.get())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_leaves_no_long_queue_for_questions_and_still_keeps_the_bucket_busy() {
+    let bucket = tokio::sync::Semaphore::new(2);
+    let request = async |lane| {
+        let _turn = bucket.acquire().await;
+        sleep(Duration::from_millis(if lane == Lane::Refill { 20 } else { 1 })).await;
+    };
+    let (_, alone) = refill(10, 2 * MINUTE, &request).await;
+    let (median, beside) = refill(10, Duration::from_millis(100), &request).await;
+    assert!(median < Duration::from_millis(250), "{median:?}");
+    assert!(beside > alone * 3 / 4, "{beside} of {alone}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_bucket_with_some_late_replies_has_no_queue() {
+    let requests = Cell::new(0);
+    let request = async |_| {
+        requests.update(|it| it + 1);
+        sleep(Duration::from_millis(if requests.get() % 20 == 0 { 600 } else { 150 })).await;
+    };
+    let (median, served) = refill(1, Duration::from_millis(100), request).await;
+    // With no window, 16 requests of 172.5 ms on average would be served 5,565 times.
+    assert!(median == Duration::from_millis(150) && served > 5_400, "{median:?}, {served}");
+}
