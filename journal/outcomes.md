@@ -20,6 +20,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Copies from every node swamped one slow store](bugs/copies-swamp-a-slow-store.md) | Fixed. Not run with many nodes | | `copies_that_can_wait_go_to_a_store_only_when_it_has_time_for_them` |
 | [Small attachments overran a small cache](bugs/attachments-overrun-a-small-cache.md) | Fixed | | `files_of_the_registers_pass_over_a_store_whose_cache_they_would_overrun` |
 | [K259: overload was met with silence](bugs/overload-is-met-with-silence.md) | Fixed on slow disks. Open for a flood that takes all the CPU, which only `harness overload` shows | [prompt-refusals](prompt-refusals.md) | `at_five_and_ten_times_the_capacity_each_reply_comes_within_two_seconds_and_all_is_soon_normal_again` |
+| [Questions that were slow by themselves were shed](bugs/slow-questions-were-shed.md) | Fixed on virtual time, and not run on real nodes. A burst on disks that are behind is still shed | [prompt-refusals](prompt-refusals.md) | `many_users_whose_questions_are_slow_by_themselves_are_all_answered` |
 | [Slow reads bought hedges and scans without limit](bugs/slowness-bought-more-work.md) | Fixed | [retry-budget](retry-budget.md) | `at_ten_times_the_capacity_nearly_nothing_is_done_twice` |
 | [A lost first run held up every wave of sums](bugs/lost-first-run-holds-up-the-waves.md) | Fixed. Not run again at 11B events | [backfill-phases](backfill-phases.md#why-the-waves-came-late) | `a_worker_that_could_not_write_a_run_reads_its_blocks_again_at_once` |
 | [Runs that no merge can take counted as too many](bugs/full-runs-count-as-a-backlog.md) | Fixed in the model. Open for the fund of a million wallets (K261), and for a small worker's memory | | `full_runs_do_not_keep_merges_from_resting` |

@@ -12,7 +12,7 @@ So wallets took 4.5 s, and a third of the pages of movements got no reply in 15 
 Users *overload* a node if they go on asking while most of their questions are refused, or if eight of them have been refused within 4 s. Nobody else is affected by any of this.
 
 - They get a number of turns that keeps each to 0.25 s on average, and a quarter of a second of queue.
-- A question of theirs that is 1.5 s old, and is not among the oldest that fit in that number, is refused. Its calls and reads end with it.
+- A question of theirs that is 1.5 s old, and is not among the oldest that fit in that number, is refused. Its calls and reads end with it. [One from before the overload goes on](bugs/slow-questions-were-shed.md), unless the disks are behind.
 - If turns are late even when fewest run, they are slow by themselves, and the target becomes one and a half times what they take. That is not believed while the node's disks are behind.
 - While a crowd is refused and the disks are behind, every brief kind is narrowed.
 
@@ -74,4 +74,5 @@ With a third of a core for each node, one round of 4,000 connections takes 0.6 s
 - Just at the capacity nobody is refused, so nothing is narrowed, and the few pages of movements can wait behind all other reads.
 - An overload shows only once turns and queue are full, so the replies of its first seconds are late.
 - A node without a store does not learn that the disks are behind, and no node learns it of the bucket. There, the target can rise to 5 s.
+- Nothing tells a node that its cores are short, so a burst that finds turns free and shares the cores is answered in full, and late.
 - A running look-up in SQL is not shed.

@@ -279,10 +279,13 @@ impl State {
         }
     }
 
-    /// See [`Turn::shed`]. A crowd may come all at once and find turns free, and then it shows only by being late.
+    /// See [`Turn::shed`]. A crowd may come all at once and find turns free, and then nobody is refused.
+    ///
+    /// Lateness alone is no sign of an overload, since work may be slow by itself.
     fn sheds(&mut self, user: &str, ticket: u64, asked: Instant, limits: &Limits) -> bool {
         let is_late = |queue: &&Queue| queue.began.values().next().is_some_and(|began| began.elapsed() >= SOON);
-        if self.overload.is_none() && self.active.values().filter(is_late).count() > limits.least {
+        let has_queued = self.congestion.are_disks_behind();
+        if has_queued && self.overload.is_none() && self.active.values().filter(is_late).count() > limits.least {
             self.note_overload(true, limits);
         }
         self.overload.take_if(|overload| overload.seen.elapsed() >= SOON);
@@ -290,6 +293,7 @@ impl State {
         let includes = overload.includes();
         let older = self.active.values().filter(|queue| includes(queue)).flat_map(|queue| queue.began.range(..ticket));
         self.active.get(user).is_some_and(includes)
+            && (has_queued || narrowing.covers(asked))
             && asked.elapsed() >= narrowing.deadline()
             && older.count() >= narrowing.width()
     }
@@ -410,7 +414,7 @@ impl Turns {
 impl Turn {
     /// Returns if its work must be given up: it is late, and its user overloads the node with more turns than can end soon.
     ///
-    /// The oldest of those go on, however long they take.
+    /// The oldest of those go on, however long they take. So do those from before the overload, unless the disks are behind.
     pub fn shed(&self) -> impl Future<Output = Busy> + use<> {
         let (turns, user, ticket, asked) = (self.turns.clone(), self.user.clone(), self.ticket, self.asked);
         async move {

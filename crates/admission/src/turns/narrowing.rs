@@ -51,6 +51,11 @@ impl Narrowing {
         narrowing
     }
 
+    /// Whether it had begun by that `time`. Its times say nothing of earlier turns.
+    pub fn covers(&self, time: Instant) -> bool {
+        time >= self.began
+    }
+
     pub fn width(&self) -> usize {
         self.width.round() as usize
     }
@@ -75,7 +80,7 @@ impl Narrowing {
 
     /// A turn that `began` then has ended, and leaves so many `running`. If it `has_queued`, its time says nothing of its cost.
     pub fn note_end(&mut self, began: Instant, running: usize, has_queued: bool) {
-        if began < self.began {
+        if !self.covers(began) {
             return;
         }
         let took = began.elapsed().min(self.longest());

@@ -6,16 +6,10 @@ const LIMITS: Limits =
     Limits { least: 4, most: 64, queue: 16, crowd: 8, patience: Duration::from_secs(8), is_brief: true };
 
 /// For each question of a steady stream: whether it was answered, and how long that or its refusal took.
-async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u64) -> Vec<(bool, Duration)> {
+async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u32) -> Vec<(bool, Duration)> {
     let one = async |nth| {
         sleep(Duration::from_secs(1) * nth / rate).await;
-        let asked = Instant::now();
-        let Ok(_turn) = turns.admit(user).await else { return (false, asked.elapsed()) };
-        for _ in 0..cost_ms / 10 {
-            let _core = cores.acquire().await;
-            sleep(Duration::from_millis(10)).await;
-        }
-        (true, asked.elapsed())
+        reply(turns, user, compute(cores, cost_ms)).await
     };
     join_all((0..30 * rate).map(one)).await
 }
@@ -23,7 +17,7 @@ async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u
 #[tokio::test(start_paused = true)]
 async fn ten_times_the_capacity_is_refused_at_once_and_another_user_hardly_waits() {
     for cost_ms in [20, 1000] {
-        let (turns, cores, capacity) = (Turns::new("questions", LIMITS), Semaphore::new(2), 2000 / cost_ms as u32);
+        let (turns, cores, capacity) = (Turns::new("questions", LIMITS), Semaphore::new(2), 2000 / cost_ms);
         let (flood, other) =
             tokio::join!(ask(&turns, &cores, "ann", 10 * capacity, cost_ms), ask(&turns, &cores, "bob", 2, 10));
         assert!(other.iter().all(|&(answered, took)| answered && took < Duration::from_millis(300)), "{other:?}");
@@ -58,14 +52,20 @@ async fn a_paused_turn_lets_another_run_and_goes_on_without_waiting() {
 
 #[tokio::test(start_paused = true)]
 async fn arrivals_fill_a_standing_queue_before_they_wait_in_it() {
-    let turns = Turns::new("questions", Limits { least: 1, most: 1, is_brief: false, ..LIMITS });
-    let (_running, mut waiting) = (turns.wait("ann").await, Box::pin(turns.wait("ann")));
-    assert!((&mut waiting).now_or_never().is_none());
-    sleep(WINDOW).await;
-    let mut arrivals: Vec<_> = (0..100).flat_map(|_| turns.arrive("ann")).collect();
-    assert_eq!(arrivals.len(), LIMITS.queue - 1);
-    arrivals.pop();
-    assert!(turns.arrive("ann").is_ok());
+    for is_brief in [false, true] {
+        let turns = Turns::new("questions", Limits { least: 1, most: 1, is_brief, ..LIMITS });
+        let (_running, mut waiting) = (turns.wait("ann").await, Box::pin(turns.wait("ann")));
+        assert!((&mut waiting).now_or_never().is_none());
+        sleep(WINDOW).await;
+        let mut arrivals: Vec<_> = (0..LIMITS.queue).flat_map(|_| turns.arrive("ann")).collect();
+        assert_eq!(arrivals.len(), LIMITS.queue - 1);
+        arrivals.pop();
+        arrivals.push(turns.arrive("ann").expect("a place has come free"));
+        // These refusals show a flood, for which brief work has no queue.
+        assert_eq!((0..100).flat_map(|_| turns.arrive("ann")).count(), 0);
+        arrivals.pop();
+        assert_eq!(turns.arrive("ann").is_ok(), !is_brief);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,11 +84,11 @@ async fn crowd(users: u32, rate: u32, seconds: u64) -> Vec<(bool, Duration)> {
     let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
     let one = async |nth: u32| {
         sleep(Duration::from_secs(1) * nth / rate).await;
-        let asked = Instant::now();
-        let Ok(_turn) = turns.admit(&nth.to_string()).await else { return (false, asked.elapsed()) };
-        let (waited, _core) = (asked.elapsed(), cores.acquire().await);
-        sleep(Duration::from_secs(seconds)).await;
-        (true, waited)
+        let work = async {
+            let _core = cores.acquire().await;
+            sleep(Duration::from_secs(seconds)).await;
+        };
+        reply(&turns, &nth.to_string(), work).await
     };
     join_all((0..users).map(one)).await
 }
@@ -107,13 +107,8 @@ async fn a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers() 
     let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
     let one = async |nth: u32| {
         sleep(Duration::from_millis(100) * nth).await;
-        let asked = Instant::now();
-        let _turn = turns.admit(&nth.to_string()).await.ok()?;
-        for _ in 0..20 {
-            let _core = cores.acquire().await;
-            sleep(Duration::from_millis(100)).await;
-        }
-        Some(asked.elapsed())
+        let (is_answered, took) = reply(&turns, &nth.to_string(), compute(&cores, 2000)).await;
+        is_answered.then_some(took)
     };
     // The second minute has cores for 60.
     let answers = Vec::from_iter(join_all((0..1200).map(one)).await.into_iter().skip(600).flatten());
@@ -170,12 +165,50 @@ fn of_a_small_node() -> Turns {
     Turns::new("questions", Limits { least: 16, most: 256, ..LIMITS })
 }
 
+/// The disks are behind throughout, and each who is refused asks again after a second.
 #[tokio::test(start_paused = true)]
 async fn a_crowd_that_finds_turns_free_is_not_left_waiting_for_all_of_them() {
+    let limits = Limits { least: 16, most: 256, ..LIMITS };
+    let (turns, disk) = (Turns::sharing("questions", limits, Congestion::new(|| true)), Semaphore::new(2));
+    let (began, until_answered) = (Instant::now(), async |nth: u32| {
+        sleep(Duration::from_secs(1) * nth / 32).await;
+        let mut replies = vec![reply(&turns, &nth.to_string(), compute(&disk, 2000)).await];
+        while !replies[replies.len() - 1].0 && replies.len() < 200 {
+            sleep(Duration::from_secs(1)).await;
+            replies.push(reply(&turns, &nth.to_string(), compute(&disk, 2000)).await);
+        }
+        replies
+    });
+    let users = join_all((0..32).map(until_answered)).await;
+    assert_eq!(users.concat().iter().find(|(_, took)| took.as_secs() >= 8), None);
+    assert_eq!(users[0].len(), 1, "the oldest goes on");
+    assert_eq!(users.concat().iter().filter(|(answered, _)| *answered).count(), 32);
+    // The disk could have answered all in 32 s, but is left to one at a time while it is behind.
+    assert!(began.elapsed() < Duration::from_secs(70), "{:?}", began.elapsed());
+}
+
+/// As with a slow bucket or large funds, on a node that is otherwise idle.
+#[tokio::test(start_paused = true)]
+async fn many_users_whose_questions_are_slow_by_themselves_are_all_answered() {
+    for (users, seconds) in [(17, 5), (32, 60), (48, 5)] {
+        let replies =
+            replies(&of_a_small_node(), users, (users, 1), async || sleep(Duration::from_secs(seconds)).await).await;
+        assert_eq!(replies.iter().filter(|(answered, _)| *answered).count(), users as usize);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_shares_the_cores_is_answered() {
     let (turns, cores) = (of_a_small_node(), Semaphore::new(2));
     let replies = replies(&turns, 32, (32, 1), async || compute(&cores, 2000).await).await;
-    assert!(replies.iter().all(|(_, took)| took.as_secs() < 8), "{replies:?}");
-    assert!(replies.iter().any(|(answered, _)| *answered));
+    assert!(replies.iter().all(|(answered, _)| *answered), "{replies:?}");
+}
+
+/// More come than there are turns and places, so some are refused.
+#[tokio::test(start_paused = true)]
+async fn slow_questions_that_have_begun_are_not_shed_because_others_are_refused() {
+    let replies = replies(&of_a_small_node(), 80, (16, 5), async || sleep(Duration::from_secs(6)).await).await;
+    assert!(replies[..32].iter().all(|(answered, _)| *answered), "{replies:?}");
 }
 
 #[tokio::test(start_paused = true)]
