@@ -62,6 +62,9 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Unread HTTP/2 replies ended a node](bugs/unread-http2-replies-end-a-node.md) | Fixed | | `a_reply_is_charged_for_as_long_as_its_connection_keeps_any_part` |
 | [Lists within their limits ended nodes](bugs/lists-within-their-limits-end-nodes.md) | Such an import is refused, and the manual asks for more memory. A snapshot's peak is as before | [lists-in-memory](lists-in-memory.md) | `an_import_is_refused_if_any_node_is_too_small_for_it` |
 | [Spilled files and earlier decoders had no owner](bugs/spilling-and-old-decoders-had-no-owner.md) | Fixed, except on the stores that run a query's parts under an earlier decoder | | `one_users_spilled_files_leave_room_for_anothers` |
+| [A spent endpoint stalled W although another was sound](bugs/spent-endpoint-stalls-w.md) | Fixed in the simulation. Open at forks and gaps | | `a_spent_endpoint_holds_up_the_tip_only_once_and_is_used_again_when_its_quota_is_back` |
+| [A short silence stopped W for 38 s more](bugs/silence-outlasts-its-cause.md) | Fixed in the client. Not run again on a cluster | | `a_call_that_an_outage_has_swallowed_again_is_answered_once_the_endpoint_is_back` |
+| [Five faults of the new pacing](bugs/open-faults-of-the-new-pacing.md) | Open, with no fix tried | | See the entry |
 | [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
 | [An owner of the tip on a narrow link holds W](bugs/narrow-tip-owner-holds-w.md) | Open. No fix has been tried | | `known_issue_an_owner_that_fetches_too_slowly_to_commit_keeps_the_tip_for_over_ten_seconds` |

@@ -6,16 +6,18 @@ use crate::json::AtMost;
 use crate::pace::Lane;
 use crate::silence::{self, Silences};
 use crate::{Error, Head, Http, http};
+use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use std::marker::PhantomData;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Behind a limit, which polls could use up.
 const LONGEST_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -191,22 +193,33 @@ impl<T: DeserializeOwned> Calls for Posts<'_, T> {
         answers.unwrap_or_else(|error| ids.iter().map(|_| Err(error)).collect())
     }
 
-    /// `eth_chainId` would be cheaper, but gateways answer it for free.
-    async fn send_control(&mut self) -> Result<(), Error> {
-        let control = [("eth_getBlockByNumber", json!(["latest", false]))];
-        self.endpoint.post::<Head>(&control, &[0]).await?.0.remove(0).map(drop)
+    fn are_free(&self) -> bool {
+        self.calls.iter().all(|(method, _)| *method == "eth_chainId")
     }
+
+    async fn send_control(&mut self) -> Result<(), Error> {
+        self.endpoint.post::<Head>(&[control()], &[0]).await?.0.remove(0).map(drop)
+    }
+}
+
+/// `eth_chainId` would be cheaper, but gateways answer it for free.
+fn control() -> Call {
+    ("eth_getBlockByNumber", json!(["latest", false]))
+}
+
+fn request_of((method, params): &Call, id: usize) -> Value {
+    json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params})
 }
 
 impl Shared {
     /// Sends the calls with these `ids` in one request, and gives an answer for each, and the reply's size.
     async fn post<T: DeserializeOwned>(&self, calls: &[Call], ids: &[usize]) -> Result<(Vec<Answer<T>>, usize), Error> {
-        let call = |&id: &usize| json!({"jsonrpc": "2.0", "id": id, "method": calls[id].0, "params": calls[id].1});
+        let call = |&id: &usize| request_of(&calls[id], id);
         // Some endpoints take no batch at all.
         let request = if let [id] = ids { call(id) } else { ids.iter().map(call).collect() };
         let asked = Vec::from_iter(ids.iter().map(|&id| &calls[id]));
-        let (began, silence) = (Instant::now(), self.silences.lock().allowed(&asked));
-        let text = self.exchange(&request, silence).await;
+        let silence = self.silences.lock().allowed(&asked);
+        let (began, text) = self.exchange_across_outage(&request, silence).await;
         match text {
             Ok(_) => self.silences.lock().note_reply(&asked, began.elapsed()),
             Err(Error::Silent) => self.silences.lock().note_time_out(&asked),
@@ -223,6 +236,25 @@ impl Shared {
             }
         }
         Ok((answers.into_iter().map(|answer| answer.unwrap_or(Err(unaddressed))).collect(), text.len()))
+    }
+
+    /// The reply, and when its request was sent. A request that an outage may have swallowed is sent once more as soon
+    /// as a control shows that the endpoint is back, so that the time for a slow reply does not prolong the outage.
+    async fn exchange_across_outage(&self, request: &Value, allowed: Duration) -> (Instant, Result<String, Error>) {
+        let may_be_lost = allowed > silence::USUAL && self.silences.lock().is_outage();
+        let attempt = || async { (Instant::now(), self.exchange(request, allowed).await) };
+        let again = async {
+            if may_be_lost {
+                sleep(silence::USUAL).await;
+                while self.exchange(&request_of(&control(), 0), silence::USUAL).await == Err(Error::Silent) {}
+                if let reply @ (_, Ok(_)) = attempt().await {
+                    return reply;
+                }
+            }
+            pending().await
+        };
+        let (Either::Left((reply, _)) | Either::Right((reply, _))) = select(pin!(attempt()), Box::pin(again)).await;
+        reply
     }
 
     async fn exchange(&self, request: &Value, silence: Duration) -> Result<String, Error> {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const USUAL: Duration = Duration::from_secs(5);
+pub const USUAL: Duration = Duration::from_secs(5);
 pub const LONGEST: Duration = Duration::from_secs(40);
 
 /// How long a method's allowance stands after a reply last needed it.
@@ -21,6 +21,8 @@ pub struct Silences {
     timed_out: VecDeque<Call>,
     /// The time for each method that has been slow, and when it last was.
     slow: BTreeMap<&'static str, (Duration, Instant)>,
+    /// Nothing has been answered since the last time-out.
+    is_outage: bool,
 }
 
 impl Silences {
@@ -29,17 +31,24 @@ impl Silences {
         calls.iter().map(for_call).max().unwrap_or(USUAL)
     }
 
+    /// Whether a request that goes now may well be lost, and not slow.
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+
     fn for_method(&self, method: &str) -> Duration {
         self.slow.get(method).filter(|(_, needed)| needed.elapsed() < STANDS).map_or(USUAL, |(allowed, _)| *allowed)
     }
 
     pub fn note_time_out(&mut self, calls: &[&Call]) {
+        self.is_outage = true;
         self.timed_out.retain(|call| !calls.contains(&call));
         self.timed_out.extend(calls.iter().copied().cloned());
         self.timed_out.drain(..self.timed_out.len().saturating_sub(REMEMBERED_CALLS));
     }
 
     pub fn note_reply(&mut self, calls: &[&Call], took: Duration) {
+        self.is_outage = false;
         self.timed_out.retain(|call| !calls.contains(&call));
         for (method, _) in calls.iter().filter(|_| 2 * took > USUAL) {
             self.slow.insert(method, (self.for_method(method).max(2 * took).min(LONGEST), Instant::now()));

@@ -41,6 +41,11 @@ pub trait Calls {
     fn send(&mut self, ids: &[usize]) -> impl Future<Output = Vec<Result<Self::Answer, Error>>>;
 
     fn send_control(&mut self) -> impl Future<Output = Result<(), Error>>;
+
+    /// Whether gateways answer them even when a quota is spent, so that their answers say nothing of the limit.
+    fn are_free(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -135,7 +140,8 @@ impl Dispatcher {
                     }
                 }
             }
-            if refused < sent.calls {
+            let is_telling = !calls.are_free() || trouble.is_some() || self.pace.lock().last_answer().is_none();
+            if refused < sent.calls && is_telling {
                 self.note_answers(sent, refused, trouble.take());
                 manner.patience = manner.patience.max(LONG_PATIENCE);
             }

@@ -341,3 +341,68 @@ async fn a_node_that_only_polled_under_a_limit_is_not_held_to_that_pace() {
     }
     timeout(SECOND, dispatcher.run(&mut endpoint, 640, BULK)).await.unwrap().unwrap();
 }
+
+struct Free;
+
+impl Calls for Free {
+    type Answer = ();
+
+    async fn send(&mut self, ids: &[usize]) -> Vec<Result<(), Error>> {
+        vec![Ok(()); ids.len()]
+    }
+
+    async fn send_control(&mut self) -> Result<(), Error> {
+        unreachable!("nothing is refused")
+    }
+
+    fn are_free(&self) -> bool {
+        true
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_that_a_spent_endpoint_gives_for_free_keep_no_caller_waiting() {
+    let (dispatcher, mut spent) = (Dispatcher::new(), Faulty(|_: &[usize]| true));
+    let polling = async {
+        loop {
+            dispatcher.run(&mut Free, 1, PROMPT).await.unwrap();
+            sleep(3 * SECOND).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = polling => unreachable!(),
+        outcome = timeout(SHORT_PATIENCE + 2 * SECOND, dispatcher.run(&mut spent, 1, PROMPT)) => {
+            assert_eq!(outcome, Ok(Err(Error::Status(502))));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_each_caller_waits_anew_for_an_endpoint_that_has_long_refused_everything() {
+    let dispatcher = Dispatcher::new();
+    dispatcher.run(&mut Faulty(|_: &[usize]| false), 1, PROMPT).await.unwrap();
+    for _ in 0..3 {
+        let began = Instant::now();
+        dispatcher.run(&mut Faulty(|_: &[usize]| true), 1, PROMPT).await.unwrap_err();
+        assert!(began.elapsed() >= SHORT_PATIENCE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_short_outage_is_taken_for_a_limit_on_the_rate() {
+    let (dispatcher, began) = (Dispatcher::new(), Instant::now());
+    let mut endpoint = Faulty(|_: &[usize]| (20..35).contains(&began.elapsed().as_secs()));
+    while began.elapsed() < 35 * SECOND {
+        sleep(SECOND).await;
+        dispatcher.run(&mut endpoint, 1, BULK).await.unwrap();
+    }
+    assert!(dispatcher.pace.lock().spacing() > SECOND / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_question_waits_for_minutes_if_a_quota_ends_after_its_first_answers() {
+    let (dispatcher, began) = (Dispatcher::new(), Instant::now());
+    dispatcher.run(&mut Faulty(|ids: &[usize]| !ids.contains(&0)), 150, PROMPT).await.unwrap_err();
+    assert!(began.elapsed() >= LONG_PATIENCE);
+}

@@ -5,7 +5,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, http::StatusCode};
 use ethereum_rpc::{Client, Error};
 use serde_json::{Value, json};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -67,7 +68,7 @@ async fn a_compressed_reply_is_read_whole() {
 /// The time between a request that is refused with these headers, and the next.
 async fn pause_after<const N: usize>(headers: [(&'static str, &'static str); N]) -> Duration {
     let (sender, arrivals) = std::sync::mpsc::channel();
-    let has_refused = std::sync::OnceLock::new();
+    let has_refused = OnceLock::new();
     let url = serve(move |request| {
         sender.send(Instant::now()).unwrap();
         match has_refused.set(()) {
@@ -183,20 +184,43 @@ async fn a_call_that_is_always_refused_is_not_waited_for() {
 
 #[tokio::test]
 async fn a_quota_that_outlasts_the_patience_costs_nothing_that_was_fetched() {
+    const PATIENCE: Duration = Duration::from_millis(200);
     static QUOTA: AtomicU32 = AtomicU32::new(10);
-    let reply = |call: &Value| match QUOTA.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) {
-        Ok(_) => echo(call),
-        Err(_) => refusal(&call["id"], -32005, "rate limit"),
+    static SPENT: OnceLock<Instant> = OnceLock::new();
+    static IS_RENEWED: AtomicBool = AtomicBool::new(false);
+    // A control is refused like any call, but takes nothing. So the quota suffices only if no answer is asked for twice.
+    let reply = |call: &Value| {
+        if SPENT.get().is_some_and(|at| at.elapsed() > 5 * PATIENCE) && !IS_RENEWED.swap(true, Relaxed) {
+            QUOTA.fetch_add(5, Relaxed);
+        }
+        let cost = u32::from(call["method"] == "echo");
+        match QUOTA.fetch_update(Relaxed, Relaxed, |left| (left > 0).then(|| left - cost)) {
+            Ok(_) if cost == 0 => answer(call, &|_, _| Value::Null),
+            Ok(_) => echo(call),
+            Err(_) => {
+                SPENT.get_or_init(Instant::now);
+                refusal(&call["id"], -32005, "rate limit")
+            }
+        }
     };
     let url = serve(move |request| match request.as_array() {
         Some(calls) => Json(Value::from_iter(calls.iter().map(reply))).into_response(),
         None => Json(reply(&request)).into_response(),
     });
-    let client = Client::new(url.await).with_patience(Duration::from_millis(200));
+    let client = Client::new(url.await).with_patience(PATIENCE);
     let calls = Vec::from_iter((0..15).map(|nth| ("echo", json!([nth]))));
-    let renewing = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        QUOTA.fetch_add(5, Relaxed)
-    };
-    assert_eq!(tokio::join!(client.call_all::<u32>(&calls), renewing).0, Ok((0..15).map(Some).collect()));
+    assert_eq!(client.call_all::<u32>(&calls).await, Ok((0..15).map(Some).collect()));
+}
+
+#[tokio::test]
+async fn a_call_that_an_outage_has_swallowed_again_is_answered_once_the_endpoint_is_back() {
+    let (listener, url) = listen().await;
+    tokio::spawn(async move {
+        let _swallowed = [listener.accept().await, listener.accept().await];
+        let reply = async |Json(call): Json<Value>| Json(echo(&call));
+        axum::serve(listener, axum::Router::new().route("/", axum::routing::post(reply))).await
+    });
+    let client = Client::new(url);
+    assert_eq!(client.call::<u32>("echo", json!([1])).await, Err(Error::Silent));
+    assert_eq!(client.call("echo", json!([1])).await, Ok(Some(1)));
 }

@@ -52,6 +52,8 @@ const POLL_SPACING: Duration = Duration::from_millis(2);
 const LATENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long it is remembered that a round left an endpoint's reply for taking too long.
 const OVERRUN_STANDS: Duration = Duration::from_secs(600);
+/// A refusal that takes so long to come has held up its round.
+const HOLD_UP: Duration = Duration::from_secs(5);
 
 /// What is wrong with an endpoint. The wording carries nothing that changes from one failure to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -152,11 +154,19 @@ struct Standing {
     found_silent: Option<Instant>,
     /// When a reply to a round last took too long, and how often the usual time must be doubled for it.
     overrun: Option<(Instant, u32)>,
+    /// The start of a request that it refused only after a long wait, as it does when its quota is spent. It comes after
+    /// the others until it serves that, or any blocks.
+    owed: Option<Request>,
 }
 
 impl Standing {
     fn is_lying(&self) -> bool {
         self.last_lie.is_some_and(|lie| lie.elapsed() < LIAR_REST)
+    }
+
+    /// Rounds turn to an endpoint only after those of a lower rank.
+    fn rank(&self) -> (bool, bool) {
+        (self.is_lying(), self.owed.is_some())
     }
 
     fn is_found_silent(&self) -> bool {
@@ -307,7 +317,7 @@ impl Source {
 
     /// Notes that an endpoint has served blocks.
     pub fn credit(&self, endpoint: usize) {
-        self.change(endpoint, |it| if it.ready { Standing { failures: 0, ..it } } else { it });
+        self.change(endpoint, |it| if it.ready { Standing { failures: 0, owed: None, ..it } } else { it });
     }
 
     fn rest(&self, endpoint: usize, error: SourceError) {
@@ -372,7 +382,21 @@ impl Source {
     pub async fn tend(&self) {
         let admitting = join_all(self.endpoints().map(|endpoint| self.admit(endpoint)));
         let allowing = join_all(self.endpoints().map(|endpoint| self.allow_for_latency(endpoint)));
-        futures::future::join3(admitting, allowing, self.problems.tend()).await;
+        let probing = join_all(self.endpoints().map(|endpoint| self.probe(endpoint)));
+        futures::future::join4(admitting, allowing, probing, self.problems.tend()).await;
+    }
+
+    /// Asks an endpoint for what it owes, while rounds pass it over. A spent one still names its chain, so admission
+    /// cannot tell. Each failure makes it rest, which spaces the tries.
+    async fn probe(&self, endpoint: usize) {
+        loop {
+            let is_preferred = |it: &Standing| it.ready && it.owed.is_none();
+            self.until(|all| all[endpoint].ready && all[endpoint].owed.is_some() && all.iter().any(is_preferred)).await;
+            let (Some(owed), began) = (self.standing(endpoint).owed, Instant::now()) else { continue };
+            if self.ask(endpoint, owed, Priority::Bulk).await.is_ok() || began.elapsed() < HOLD_UP {
+                self.change(endpoint, |it| Standing { owed: None, ..it });
+            }
+        }
     }
 
     /// A slow endpoint is better than none, or than one that is behind or lies, and nothing that the quick ones serve

@@ -1,6 +1,6 @@
 //! One request to one endpoint: what its reply may hold, and how long it may take.
 
-use super::{Source, SourceError};
+use super::{HOLD_UP, Source, SourceError, Standing};
 use crate::fetch::weight;
 use chain::Frame;
 use corvid::Span;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use store::Priority;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The seconds after which a reply is left if another endpoint is ready, however much it is still bringing.
 pub(super) const LONGEST_REPLY_SECONDS: u32 = 30;
@@ -25,7 +25,7 @@ pub(crate) type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
 impl Source {
     /// The blocks of `span` and their checkpoints, as they arrive. A failure makes the endpoint rest.
     pub fn blocks(&self, endpoint: usize, span: Span, compression: Compression) -> Reply<'_> {
-        let reply = self.in_parts(endpoint, Request::Blocks { span, compression }, Priority::Bulk);
+        let reply = self.reply(endpoint, Request::Blocks { span, compression }, Priority::Bulk);
         self.watched(endpoint, reply, LONGEST_REPLY_SECONDS)
     }
 
@@ -45,7 +45,7 @@ impl Source {
             Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span } => 2 * span.len(),
             _ => 1,
         } as usize;
-        let mut reply = self.watched(endpoint, self.in_parts(endpoint, request, priority), seconds);
+        let mut reply = self.watched(endpoint, self.reply(endpoint, request, priority), seconds);
         // Reading one frame further finds the reply's end, which frees its connection for another request. That is not
         // worth holding a large frame for as long as the endpoint likes.
         let mut frames = Vec::new();
@@ -66,6 +66,19 @@ impl Source {
     pub async fn answers(&self, request: Request) -> bool {
         let replies = self.endpoints().map(|endpoint| self.ask(endpoint, request, Priority::Bulk));
         replies.collect::<FuturesUnordered<_>>().any(|reply| std::future::ready(reply.is_ok())).await
+    }
+
+    /// A refusal that has held up the caller leaves the endpoint owing the start of the request.
+    fn reply(&self, endpoint: usize, request: Request, priority: Priority) -> Reply<'_> {
+        let began = Instant::now();
+        let note = move |error: &SourceError| {
+            let is_refusal =
+                matches!(error, SourceError::RateLimited | SourceError::Status(_) | SourceError::Refused(_));
+            if let Some(owed) = start_of(request).filter(|_| is_refusal && began.elapsed() >= HOLD_UP) {
+                self.change(endpoint, |it| Standing { owed: Some(owed), ..it });
+            }
+        };
+        self.in_parts(endpoint, request, priority).inspect_err(note).boxed()
     }
 
     /// Ends a reply that takes over `seconds` while another endpoint is ready. A failure makes the endpoint rest.
@@ -108,6 +121,15 @@ impl Source {
     }
 }
 
+/// The request for the first block or header of `request`.
+fn start_of(request: Request) -> Option<Request> {
+    match request {
+        Request::Blocks { span, compression } => Some(Request::Blocks { span: Span::single(span.start), compression }),
+        Request::Headers { span } => Some(Request::Headers { span: Span::single(span.start) }),
+        _ => None,
+    }
+}
+
 fn answers(frame: &Frame, request: Request) -> bool {
     matches!(
         (request, frame),
@@ -133,7 +155,7 @@ pub(super) fn is_large(frame: &Frame) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::source::{Endpoint, Standing};
+    use crate::source::Endpoint;
     use futures::FutureExt;
     use ledger::{LocalLedger, NodeInfo, Roles};
 

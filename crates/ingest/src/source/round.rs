@@ -53,7 +53,7 @@ impl<'a> Round<'a> {
         Self { source, first, tries_left, failures, overran, deadline: None, width: 1, answers, answered: false }
     }
 
-    /// The ready endpoint to try now. One that is tardy comes after the others, and one that was caught lying last.
+    /// The ready endpoint to try now. After the others come one that is tardy, one that owes a reply, and last a liar.
     /// It may end with resting endpoints untried, so no gap may be concluded from it: see [`Round::ask`].
     pub async fn next(&mut self) -> Option<usize> {
         let source = self.source;
@@ -84,7 +84,7 @@ impl<'a> Round<'a> {
         self.untried().filter(|it| source.is_ready(*it) && !besides.contains(it)).min_by_key(|&endpoint| {
             let standing = source.standing(endpoint);
             let is_tardy = standing.doublings() > 0 || source.endpoints[endpoint].is_tardy();
-            (standing.is_lying(), Reverse(self.tries_left[endpoint]), is_tardy)
+            (standing.rank(), Reverse(self.tries_left[endpoint]), is_tardy)
         })
     }
 
@@ -119,7 +119,7 @@ impl<'a> Round<'a> {
     /// Asks `first`, and as many others as the round's width allows. It waits for all, so that the silent ones come to rest.
     async fn ask_beside(&mut self, first: usize, request: Request, priority: Priority) {
         let (source, mut asked) = (self.source, vec![first]);
-        let is_as_good = |&other: &usize| source.standing(first).is_lying() || !source.standing(other).is_lying();
+        let is_as_good = |&other: &usize| source.standing(other).rank() <= source.standing(first).rank();
         while asked.len() < self.width
             && let Some(other) = self.best_ready(&asked).filter(is_as_good)
         {

@@ -12,13 +12,13 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use ingest::{Endpoint, SourceError};
-use ledger::{Command, State, View};
+use ledger::{Command, State};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use store::Priority;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const SEED: u64 = 1;
 pub const HISTORY: Height = 1024;
@@ -106,13 +106,22 @@ async fn recovers_from_loss(world: &World, span: Span) -> bool {
     comes_true(world, is_whole).await
 }
 
-/// The ledger after 20 s, which is twice the lag that W may have, with an endpoint that gives an HTTP error for the
-/// requests for blocks that it `refuses`, and leaves the block `skipped` out of its replies.
-fn after_backfill(refuses: fn(Span) -> Option<u16>, skipped: Option<Height>) -> View {
-    on_virtual_time(async {
-        let world = world(0);
-        // The usual mean. A range takes about nine batches in a row, so their luck alone could use up the time.
-        *world.sealing.lock() = 1500..1501;
+/// Checks how soon the ledger meets `goal`, with an endpoint that gives an HTTP error for the requests for blocks that
+/// it `refuses`, and leaves the block `skipped` out of its replies.
+///
+/// It takes `usual_millis` if each batch is sealed in the mean time. A range has about nine batches in a row, so with
+/// random times their luck alone makes some runs late.
+fn check_backfill(
+    refuses: fn(Span) -> Option<u16>,
+    skipped: Option<Height>,
+    goal: fn(&State) -> bool,
+    usual_millis: u64,
+) {
+    /// Twice the lag that W may have.
+    const LIMIT: Duration = Duration::from_secs(20);
+    let run = async |seed, sealing| {
+        let world = World::start(Dice::new(seed), Canon::new(&Dice::new(SEED), HISTORY + 30, 0));
+        *world.sealing.lock() = sealing;
         let proxy = Proxy::new(honest(&world), move |request, reply| match request {
             Request::Blocks { span, .. } => match refuses(span) {
                 Some(status) => failure(SourceError::Status(status), Duration::from_millis(9)),
@@ -124,17 +133,26 @@ fn after_backfill(refuses: fn(Span) -> Option<u16>, skipped: Option<Height>) -> 
             },
             _ => reply,
         });
+        let began = Instant::now();
         start(&world, &[proxy]);
-        sleep(Duration::from_secs(20)).await;
-        world.state()
-    })
+        assert!(comes_true(&world, goal).await, "seed {seed}: {:?}", world.state().log.gaps);
+        let took = began.elapsed();
+        sleep(LIMIT.saturating_sub(took)).await;
+        assert!(goal(&world.state()), "seed {seed}: it did not last");
+        took
+    };
+    let even = Vec::from_iter((0..8).map(|seed| on_virtual_time(run(seed, 1500..1501))));
+    assert!(even.iter().sum::<Duration>() / 8 < Duration::from_millis(usual_millis + 1000), "{even:?}");
+    let mut random = Vec::from_iter((0..25).map(|seed| on_virtual_time(run(seed, 0..3000))));
+    random.sort();
+    assert!(random[random.len() / 2] < LIMIT, "{random:?}");
 }
 
 #[test]
 fn a_block_for_which_the_endpoint_gives_an_error_is_listed_and_w_comes_up_to_it() {
-    let is_named = |state: View| is_listed(&state, 1000) && state.log.watermark_end() == 960;
-    assert!(is_named(after_backfill(|_| None, Some(1000))));
-    assert!(is_named(after_backfill(|span| span.contains(1000).then_some(500), None)), "no gap names the block");
+    let is_named = |state: &State| is_listed(state, 1000) && state.log.watermark_end() == 960;
+    check_backfill(|_| None, Some(1000), is_named, 15_800);
+    check_backfill(|span| span.contains(1000).then_some(500), None, is_named, 17_600);
 }
 
 #[test]
@@ -159,9 +177,38 @@ fn blocks_whose_headers_are_refused_too_keep_no_later_ones_from_being_fetched() 
 
 #[test]
 fn an_endpoint_that_refuses_long_replies_is_asked_for_short_ones() {
-    assert_eq!(after_backfill(|_| None, None).log.watermark_end(), HISTORY);
-    let state = after_backfill(|span| (span.len() > 32).then_some(413), None);
-    assert_eq!(state.log.watermark_end(), HISTORY);
+    let is_done = |state: &State| state.log.watermark_end() == HISTORY;
+    check_backfill(|_| None, None, is_done, 15_800);
+    check_backfill(|span| (span.len() > 32).then_some(413), None, is_done, 16_200);
+}
+
+#[test]
+fn a_spent_endpoint_holds_up_the_tip_only_once_and_is_used_again_when_its_quota_is_back() {
+    on_virtual_time(async {
+        let (world, is_spent, served) = (world(2000), Arc::new(AtomicBool::new(true)), Arc::new(Mutex::new(0)));
+        let (replicas, refuses, count) = (world.replicas(2), is_spent.clone(), served.clone());
+        let spent = Proxy::new(replicas[0].clone(), move |request, reply| match request {
+            Request::Blocks { .. } if refuses.load(Ordering::Relaxed) => {
+                failure(SourceError::RateLimited, Duration::from_secs(10))
+            }
+            Request::Blocks { .. } => {
+                *count.lock() += 1;
+                reply
+            }
+            _ => reply,
+        });
+        start(&world, &[spent, Proxy::new(replicas[1].clone(), |_, reply| reply)]);
+        certified(&world, HISTORY + 64).await;
+        // Each node finds it out for itself.
+        sleep(PATIENCE / 4).await;
+        for _ in 0..60 {
+            let end = world.state().log.linked_end();
+            world.until("stored a block", Duration::from_secs(5), |state| state.log.linked_end() > end).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        is_spent.store(false, Ordering::Relaxed);
+        assert!(comes_true(&world, |_| *served.lock() > 10).await, "it is passed over for good");
+    });
 }
 
 /// An endpoint that refuses every request for more than `most` blocks.
@@ -644,5 +691,20 @@ fn a_head_that_is_slightly_behind_costs_only_a_few_headers() {
         assert!(comes_true(&world, |_| starts.lock().len() > 1).await);
         let starts = starts.lock();
         assert!(starts[1] + 10 >= starts[0], "{starts:?}");
+    });
+}
+
+#[test]
+fn known_issue_a_new_block_that_takes_each_of_two_endpoints_a_minute_is_listed_as_a_gap() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 50);
+        let delay = move |request, reply: Reply| match request {
+            Request::Blocks { span, .. } if span.contains(block) => {
+                sleep(Duration::from_secs(60)).map(|()| reply).flatten_stream().boxed()
+            }
+            _ => reply,
+        };
+        start(&world, &Vec::from_iter(world.replicas(2).into_iter().map(|it| Proxy::new(it, delay))));
+        world.until("listed it", 5 * PATIENCE, |state| is_listed(state, block)).await;
     });
 }
