@@ -15,7 +15,7 @@ Each test was run by a model that had written none of the code, on the unchanged
 | Restores, backups, prices and own tables | The second fixes, 756ffc43 | 8, of which four lose entries or hide a loss | Twelve of the thirteen earlier scripts, and the thirteenth with its patch |
 | Nodes and zones lost in mid-backfill | 48c0a99a | None | 28 backfills of about 26M events on twelve nodes, with zones killed, frozen and wiped, single copies damaged, upgrades and restores. Waves of sums need a longer chain, and were not tried |
 
-Every test of a fix but the last broke it, most of them within a quarter of an hour, although all of that fix's own scripts had passed. The latest fixes of each area have been tried only with their finders' scripts. Nobody has tried the faster restart.
+Every test of a fix but the last broke it, most of them within a quarter of an hour, although all of that fix's own scripts had passed. The latest fixes of each area have been tried only with their finders' scripts.
 No independent test has tried the disk's queue or the console's control for changes.
 
 **The recorded load** now has packages, and still has neither Ethereum nor sign-in. Its self-test caught 52 of 53 planted errors, and the one that it missed, in a gap, was not traced.
@@ -23,6 +23,29 @@ No independent test has tried the disk's queue or the console's control for chan
 **The earlier scripts.** 176 of those for 0.3.0 to 0.6.0 ran once on a release build of 5a8536b0, and 172 were kept. Two need a build of 0.4.0, and did not run. The other two are the known ones: DuckDB's order of amounts, and a loss of the query log that is named though nothing is missing.
 
 **The scripts** of the new finds and their reports are in [a patch](patches/new-scripts.patch), which adds them to the folder of the earlier ones.
+
+## Tests at the limits
+
+Their scripts, reports and the extended load are in [a second patch](patches/later-scripts.patch), which goes on top of the first.
+
+| Test | Build | Finds | What held |
+|---|---|---|---|
+| The core, with sign-in in the recorded load | ee16c0ed | None | 136,720 requests under 200 faults, mostly two at once, judged 165 promises. 4,807 answers during the building of sums matched an oracle, among them a wallet of 5.5 million transfers |
+| The operator's tools and upgrades | ee16c0ed | 7, of which six lost entries or a sign-off | 138 random procedures under load, and ten upgrades from 0.6.0 and 0.7.0 with kills |
+| The clients, under real memory limits | ee16c0ed | 10: three wrong answers, five ways to end a node, and two to starve others | 8,063 answers about negative wallets. No false `cleared` was found, by reading |
+| The matrix of sick nodes | 09d72c9d | 1 | All 48 cells, three times. Only one of its six scenarios fails on ee16c0ed, since it waits 240 s and judges no speed |
+| The fixes to stops, restores and ABIs | 09d72c9d | 6, of which four were made by the fixes | 36 procedures with SIGTERM, and 13 restores that split a file |
+| The fixes for sick members, and races of jobs | 09d72c9d | 2 | 51,579 recorded requests under 76 faults, and 2,881 answers during backfills with crawling nodes |
+| The fixes for endpoints and overload | 09d72c9d | 7 stalls, of which at least four were made by the fixes | No wrong certified answer under forks and limits, and no needless refusal in 12,000 answers with nodes paused or killed |
+
+Once more every test of a fix broke it. The fixes of those finds have had no independent test.
+
+**The load's checker is weaker than the promises in four places.** The first test traced its alarms of W24, P1, W19, G14 and F3 to the checker, and excused each. The second read those excuses, and tightened four.
+It still passes any new warning of a run, a sign-in that lapses after a third of its time or is lost with most disks, a failed login beside any fault of the archive, and a signed-in user's 401. The load still has no Ethereum.
+
+**A review of the changed tests,** by a model that only read them, found nine that had become less strict and four that could fail by chance. It also found that slow questions were shed on an idle node, which its tests had hidden by leaving out a step that the server takes.
+Those were then mended, and the mending was not reviewed. `questions_that_only_wait_for_slow_syncs_are_all_answered` still runs against the real clock.
+The scripts of [large ABIs](patches/abis-within-their-limits-end-nodes.patch) and [long lists](patches/funds-within-their-limits-end-workers.patch) now take a refusal with `limit` as keeping the promise. Nobody has reviewed those two patches.
 
 ## Reviews of changed tests
 
