@@ -64,6 +64,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [Spilled files and earlier decoders had no owner](bugs/spilling-and-old-decoders-had-no-owner.md) | Fixed, except on the stores that run a query's parts under an earlier decoder | | `one_users_spilled_files_leave_room_for_anothers` |
 | [A spent endpoint stalled W although another was sound](bugs/spent-endpoint-stalls-w.md) | Fixed in the simulation. Open at forks and gaps | | `a_spent_endpoint_holds_up_the_tip_only_once_and_is_used_again_when_its_quota_is_back` |
 | [A short silence stopped W for 38 s more](bugs/silence-outlasts-its-cause.md) | Fixed in the client. Not run again on a cluster | | `a_call_that_an_outage_has_swallowed_again_is_answered_once_the_endpoint_is_back` |
+| [A freed disk has attachments refused](bugs/freed-disk-refuses-attachments.md) | Open, with no fix tried | | None |
 | [Five faults of the new pacing](bugs/open-faults-of-the-new-pacing.md) | Open, with no fix tried | | See the entry |
 | [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
