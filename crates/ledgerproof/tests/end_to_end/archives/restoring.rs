@@ -179,11 +179,11 @@ async fn a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps
     assert_not_restored(it.restore("refused", &[text(&backup)]), "--accept-older-copy takes");
 
     let restored = it.restore("restored", &[text(&backup), "--accept-older-copy", "--accept-missing-blocks"])?;
+    let issued = |file: PathBuf| setup::Backup::read(&file).map(|it| it.genesis.issued);
+    assert_eq!(issued(restored.nodes[0].dir.join("genesis.json"))?, issued(backup)?, "W must return to the backup's");
     let _running = it.start(&restored)?;
     let log = until("the log", || cli(&restored, &["log"])).await?;
     assert!(log["entries"].to_string().contains("'early'"), "{log}");
-    let issued = |file: PathBuf| setup::Backup::read(&file).map(|it| it.genesis.issued);
-    assert_eq!(issued(restored.nodes[0].dir.join("genesis.json"))?, issued(backup)?, "W must return to the backup's");
     Ok(())
 }
 
