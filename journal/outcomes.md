@@ -65,6 +65,7 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A spent endpoint stalled W although another was sound](bugs/spent-endpoint-stalls-w.md) | Fixed in the simulation. Open at forks and gaps | | `a_spent_endpoint_holds_up_the_tip_only_once_and_is_used_again_when_its_quota_is_back` |
 | [A short silence stopped W for 38 s more](bugs/silence-outlasts-its-cause.md) | Fixed in the client. Not run again on a cluster | | `a_call_that_an_outage_has_swallowed_again_is_answered_once_the_endpoint_is_back` |
 | [A freed disk has attachments refused](bugs/freed-disk-refuses-attachments.md) | Open, with no fix tried | | None |
+| [Earlier decoders hold up other users](bugs/earlier-decoders-hold-up-other-users.md) | Open after one attempt | | None |
 | [Five faults of the new pacing](bugs/open-faults-of-the-new-pacing.md) | Open, with no fix tried | | See the entry |
 | [Last year's prices passed on a sheet named `YE24`](bugs/sheet-of-prices-names-a-month.md) | Fixed | | `a_date_in_the_name_of_a_sheet_of_prices_is_the_bounds` |
 | [More subtotals of one row were summed](bugs/subtotal-of-one-row.md) | Fixed for labels that speak of a total | | `the_subtotal_of_a_group_of_one_row_is_found` |
@@ -74,7 +75,6 @@ Where a row here is about a bug that also has one further down, this one is the 
 | [A restarted spool was no witness without the archive, and its handover outlived an older copy](bugs/orderly-stop-leaves-entries-behind.md) | Fixed before any release had it | | `a_node_that_restarts_without_the_archive_holds_entries_and_its_image_is_doubted_with_anothers` |
 | [A repeated `set-archive` began no repair](bugs/half-lost-archive-is-called-whole.md) | Fixed | | `the_disks_may_go_once_status_vouches_for_an_archive_whose_deletion_was_interrupted` |
 | [An older copy ignored a newer backup's W](bugs/older-copy-is-refused-with-the-latest-backup.md) | Fixed before any release had it | | `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log` |
-| [Earlier decoders held up other users](bugs/abis-within-their-limits-end-nodes.md) | Fixed before any release had it | | `earlier_versions_neither_push_out_the_active_one_nor_hold_it_up` |
 | [A hung disk that got no writes still filled the other stores](bugs/hung-disk-fills-the-other-stores.md) | Fixed | | `a_node_with_any_hung_disk_says_that_it_takes_no_writes` |
 
 ### Backfill, large clusters, and the third test of backups

@@ -10,10 +10,10 @@
 
 I considered sharing tables between versions. It saves two thirds of each further version, but one decoder of 64 MiB of small events would still take gigabytes, so the limit was needed either way.
 
-An independent test of that fix, run by a model, then had one analyst ask under five earlier versions. Those pushed the active decoder out, and others' questions waited 4 to 6 s behind the one lock. Earlier versions now have a cache and a lock of their own, and SQL builds them off the async threads.
+An independent test of that fix, run by a model, then had one analyst ask under five earlier versions. Those pushed the active decoder out, and others' questions waited 4 to 6 s behind the one lock. Earlier versions now have a cache and a lock of their own, and SQL builds them off the async threads. That [did not mend holdings](earlier-decoders-hold-up-other-users.md).
 
 **Cost.** A cluster can have about 30,000 different events. The script that showed it wants all forty ABIs to be taken, so it is [adapted](../patches/abis-within-their-limits-end-nodes.patch).
 
-**What stays.** A query that names an old decoder version holds that decoder, and its user is not charged for it. Two admins who add ABIs at the same moment can pass the limit together.
+**What stays.** Two admins who add ABIs at the same moment can pass the limit together.
 
 **Tests.** `an_abi_is_refused_if_all_tables_or_bindings_would_take_too_much_memory`, `heavy_decoders_push_out_all_but_the_two_that_were_used_last`.

@@ -13,3 +13,5 @@ An independent test of that fix, run by a model, then saw W go below the backup'
 **What stays.** No restore takes the lists from the backup and the query log from the copy.
 
 **Test.** `a_copy_that_is_older_than_the_backup_is_restored_with_consent_and_keeps_its_query_log`.
+
+The test's check of W failed at its first run, by my mistake: it read the restored node's genesis file after the start, which deletes that file. It now reads it before.

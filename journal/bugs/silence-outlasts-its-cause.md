@@ -9,6 +9,6 @@
 **Fix.** A request that goes with more than the usual time, when nothing has been answered since a time-out, has a control sent beside it every 5 s. Once a control gets a reply, the request is sent again, and the first reply counts.
 Holding the polls to 5 s was rejected, since an endpoint that is slow at everything could then never be used, and swallowed requests for blocks would still wait.
 
-**Cost.** A slow request may be sent twice after a time-out. These controls and the second request are not paced. The script has not run again.
+**Cost.** A slow request may be sent twice after a time-out. These controls and the second request are not paced. The script is kept on a debug build.
 
 **Test.** `a_call_that_an_outage_has_swallowed_again_is_answered_once_the_endpoint_is_back`.

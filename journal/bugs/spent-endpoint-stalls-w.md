@@ -13,6 +13,6 @@ Passing it over for a fixed time was rejected: each expiry would stall a round a
 
 **What remains.** Each node still waits once, for 10 s, or 20 s if only receipts are refused. If the block that is owed has no transactions, an endpoint that refuses only receipts passes the probe too soon.
 A round that the sound endpoint cannot satisfy, as at a fork or a gap, still waits for the other (`known_issue_each_caller_waits_anew_for_an_endpoint_that_has_long_refused_everything`).
-Giving up at once was not tried, since it might list gaps while a quota is only spent for a minute. The script has not run again.
+Giving up at once was not tried, since it might list gaps while a quota is only spent for a minute. The script is kept on a debug build.
 
 **Tests.** `a_spent_endpoint_holds_up_the_tip_only_once_and_is_used_again_when_its_quota_is_back` and `answers_that_a_spent_endpoint_gives_for_free_keep_no_caller_waiting`.
