@@ -67,6 +67,20 @@ async function ask(token, path = "me", method = "GET") {
 
 const isRefused = async (/** @type {string} */ token) => (await ask(token)).error?.code === "unauthorized";
 
+/**
+ * Waits until the token has this role, or gets this error. A change of rights cuts off a reply that is on its way.
+ * @type {(what: string, token: string, outcome: string) => Promise<void>}
+ */
+async function untilAnswered(what, token, outcome) {
+  await until(what, async () => {
+    const me = await ask(token).catch((error) => {
+      if (error.cause?.code !== "UND_ERR_SOCKET") throw error;
+      return ask(token);
+    });
+    return (me.error?.code ?? me.role) === outcome;
+  });
+}
+
 /** A connection that stays open. */
 function psql(/** @type {{ name: string, token: string }} */ { name, token }) {
   const env = { ...process.env, PGHOST: "127.0.0.1", PGPORT: new URL(demo.nodes[2].pg).port, PGPASSWORD: token };
@@ -91,7 +105,7 @@ test("a person signs in, comes back to the page they asked for, and sees only th
   const password = { name: "ann@firm.example", token: await page.getByLabel("Password").innerText() };
   assert.match(await psql(password).end("select 'sees ' || min(fund) || max(fund) from funds"), /sees knownknown/);
   await user.press("Log out");
-  await until("the session has ended", () => isRefused(token));
+  await untilAnswered("the session has ended", token, "unauthorized");
   assert.match(await psql(password).end(), /unknown or revoked/);
   const entries = ['sign in as \\"ann\\"', "/v1/holdings?fund=known", "postgres: select 'sees '"];
   const log = JSON.stringify(await demo.api("log?user=ann@firm.example"));
@@ -246,7 +260,7 @@ test("an admin changes a group's funds and an analyst's, and signs a person out"
   await user.sees("Sign “ann@firm.example” out?");
   assert.equal(await isRefused(ann), false);
   await user.press("Sign them out");
-  await until("the session has ended", () => isRefused(ann));
+  await untilAnswered("the session has ended", ann, "unauthorized");
   assert.ok(await signIn("ann"), "the client's secret was kept");
 });
 
@@ -269,12 +283,12 @@ test("access follows the provider: a change of groups, an outage, and a person w
   await open.sees("row 0");
   firm.people.set("ida", { groups: ["partners"] }).delete("ann");
   await configure(SETTINGS.replace("= 900", "= 10"));
-  await until("the disabled person is refused", () => isRefused(ann));
+  await untilAnswered("the disabled person is refused", ann, "unauthorized");
   const output = await open.end("fetch c");
   assert.ok(output.includes("FATAL:  unauthorized") && !output.includes("row 1"), output);
   await user.visit("/funds");
   await user.sees("You are not logged in");
-  await until("the other has become an analyst", async () => (await ask(ida)).role === "analyst");
+  await untilAnswered("the other has become an analyst", ida, "analyst");
   await until("the ended session is gone", async () => !JSON.stringify(await demo.api("sessions")).includes("ann@"));
 
   const batches = join(demo.nodes[0].dir, "..", "archive", "sign-in");
@@ -286,10 +300,10 @@ test("access follows the provider: a change of groups, an outage, and a person w
   });
 
   firm.isDown = true;
-  await until("the provider's word has lapsed", () => isRefused(ida));
+  await untilAnswered("the provider's word has lapsed", ida, "unauthorized");
   await until("status says why", async () => /cannot renew sign-ins/.test((await demo.api("status")).problems));
   firm.isDown = false;
-  await until("the session goes on", async () => (await ask(ida)).role === "analyst");
+  await untilAnswered("the session goes on", ida, "analyst");
   assert.ok(await isRefused(ann));
 });
 
