@@ -1426,7 +1426,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | K79 | Fixed | [checks-pass-with-nothing-asked](bugs/checks-pass-with-nothing-asked.md) | `a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused` and four more |
 | K80 | Fixed for the mutations: all 57 were run, and each was caught. Issue 11's tests were not run against the old code | [mutations](mutations.md) | `mutations/run` runs them |
 | K81 | Fixed for rules and a backup's content; Open for restores, members, Parquet and a half-built index | [checker-leaves-out-rules-and-backups](bugs/checker-leaves-out-rules-and-backups.md) | `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version`, `test_a_backup_that_lacks_a_change` |
-| A test of signing out races a cut reply | Fixed in the tests; the cause is inferred | [sign-in-test-races-a-cut-reply](bugs/sign-in-test-races-a-cut-reply.md) | The test itself |
+| A test of signing out races a cut reply | The test allows one cut. The cut itself is open, and the cause is inferred | [sign-in-test-races-a-cut-reply](bugs/sign-in-test-races-a-cut-reply.md) | The test itself |
 | Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision` |
 | Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |
 | The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |

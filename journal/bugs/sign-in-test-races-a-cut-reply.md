@@ -10,4 +10,6 @@ I first suspected the client's timer for idle connections. But the same client h
 
 **Fix, in the test.** Where it waits for a change of rights, a request whose connection the node closes is made once more. A second such failure, or any other, still fails the test, and it waits for the same answers as before.
 
-**What stays.** In that moment a client gets a closed connection, where 401 would be clearer.
+My first change forgave a cut in each poll, and also in a wait that takes no rights away. An independent review, run by a model, found that too loose.
+
+**What stays.** In that moment a client gets a closed connection, where G9 and S2 lead it to expect 401. The review suggests checking the rights again in `admit`, and not before the first part of a reply that has only one.

@@ -72,9 +72,10 @@ const isRefused = async (/** @type {string} */ token) => (await ask(token)).erro
  * @type {(what: string, token: string, outcome: string) => Promise<void>}
  */
 async function untilAnswered(what, token, outcome) {
+  let cuts = 0;
   await until(what, async () => {
     const me = await ask(token).catch((error) => {
-      if (error.cause?.code !== "UND_ERR_SOCKET") throw error;
+      if (error.cause?.code !== "UND_ERR_SOCKET" || ++cuts > 1) throw error;
       return ask(token);
     });
     return (me.error?.code ?? me.role) === outcome;
@@ -303,7 +304,7 @@ test("access follows the provider: a change of groups, an outage, and a person w
   await untilAnswered("the provider's word has lapsed", ida, "unauthorized");
   await until("status says why", async () => /cannot renew sign-ins/.test((await demo.api("status")).problems));
   firm.isDown = false;
-  await untilAnswered("the session goes on", ida, "analyst");
+  await until("the session goes on", async () => (await ask(ida)).role === "analyst");
   assert.ok(await isRefused(ann));
 });
 
